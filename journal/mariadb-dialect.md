@@ -25,3 +25,8 @@ the first version: `TIMESTAMP(d)` was NULL, and `d = 19800000` missed the row un
 A list of rules would drift from the engine, so the check executes the source's definitions on a scratch engine. Looking only for errors
 would miss data that a restore changes silently, since dumps turn strict mode off. So rows go through `INSERT ... RETURNING`, and the stored
 text is compared with the source's. That also finds generated columns whose functions differ.
+
+## mydumper
+
+A round trip through both servers found that `SET NAMES binary` returned `latin1` columns as UTF-8, so `Köln` came back as `KÃ¶ln`. MariaDB 10.11
+loads the `UUID` and `INET6` values of mydumper 0.10 as NULL, also from its own dump; BlipDB loads them correctly.

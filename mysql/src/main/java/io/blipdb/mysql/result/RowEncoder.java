@@ -1,12 +1,11 @@
 package io.blipdb.mysql.result;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.mysql.packet.FieldType;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.codec.CellSelection;
@@ -118,7 +117,11 @@ final class RowEncoder implements CellSelection.CellConsumer {
             writer.writeLengthEncodedDigits(
                     decimal.scaleByPowerOfTen(type.scale()).longValue(), type.scale());
         } else {
-            writer.writeLengthEncodedBytes(TextFormat.formatBytes(type, value, timeZone, columns.characterSet()));
+            // The binary character set asks for no conversion.
+            CharacterSet characterSet = columns.characterSet() == CharacterSet.BINARY
+                    ? type.collation().getCharacterSet()
+                    : columns.characterSet();
+            writer.writeLengthEncodedBytes(TextFormat.formatBytes(type, value, timeZone, characterSet));
         }
     }
 

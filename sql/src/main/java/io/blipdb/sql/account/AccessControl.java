@@ -27,7 +27,13 @@ public final class AccessControl {
         if (required.columns() != null && !account.listColumnScopes(scope).isEmpty()) {
             for (String column : required.columns()) {
                 if (!account.hasPrivilege(required.privilege(), scope.withColumn(column))) {
-                    throw new SqlException(ErrorCode.COLUMNACCESS_DENIED_ERROR, privilegeName, name.user(), name.host(), column, scope.table());
+                    throw new SqlException(
+                            ErrorCode.COLUMNACCESS_DENIED_ERROR,
+                            privilegeName,
+                            name.user(),
+                            name.host(),
+                            column,
+                            scope.table());
                 }
             }
             return;

@@ -108,7 +108,8 @@ public record Account(
     public List<PrivilegeScope> listColumnScopes(PrivilegeScope table) {
         return grants.stream()
                 .map(Grant::scope)
-                .filter(scope -> scope.column() != null && scope.withColumn(null).equals(table))
+                .filter(scope ->
+                        scope.column() != null && scope.withColumn(null).equals(table))
                 .toList();
     }
 

@@ -1,15 +1,16 @@
 package io.blipdb.sql.account;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
 /** The object of a privilege: {@code *.*}, {@code database.*}, {@code database.table} or one of its columns. Null denotes {@code *}. */
 public record PrivilegeScope(
-        @Nullable String database, @Nullable String table, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String column) {
+        @Nullable String database,
+        @Nullable String table,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String column) {
     public static final PrivilegeScope GLOBAL = new PrivilegeScope(null, null);
 
     public PrivilegeScope(@Nullable String database, @Nullable String table) {
@@ -33,7 +34,7 @@ public record PrivilegeScope(
                 || (object.database != null
                         && matchesDatabase(object.database)
                         && (table == null || table.equals(object.table))
- && (column == null || column.equalsIgnoreCase(object.column)));
+                        && (column == null || column.equalsIgnoreCase(object.column)));
     }
 
     /**

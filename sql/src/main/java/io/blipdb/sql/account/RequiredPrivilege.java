@@ -1,8 +1,7 @@
 package io.blipdb.sql.account;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A privilege that a planned statement needs. The session checks it on each execution with {@link AccessControl}.
@@ -12,7 +11,11 @@ import java.util.List;
  * @param columns all that the statement reads of the table, if privileges on columns suffice
  */
 public record RequiredPrivilege(
-        Privilege privilege, PrivilegeScope scope, List<Privilege> alternatives, String commandName, @Nullable List<String> columns) {
+        Privilege privilege,
+        PrivilegeScope scope,
+        List<Privilege> alternatives,
+        String commandName,
+        @Nullable List<String> columns) {
     public RequiredPrivilege(Privilege privilege, PrivilegeScope scope) {
         this(privilege, scope, List.of(), privilege.getSqlName(), null);
     }
@@ -23,11 +26,17 @@ public record RequiredPrivilege(
                 Privilege.UPDATE,
                 new PrivilegeScope(database, table),
                 List.of(Privilege.DELETE, Privilege.LOCK_TABLES),
-                "SELECT with locking clause", null);
+                "SELECT with locking clause",
+                null);
     }
 
     public static RequiredPrivilege ofColumnRead(String database, String table, List<String> columns) {
-        return new RequiredPrivilege(Privilege.SELECT, new PrivilegeScope(database, table), List.of(), Privilege.SELECT.getSqlName(), columns);
+        return new RequiredPrivilege(
+                Privilege.SELECT,
+                new PrivilegeScope(database, table),
+                List.of(),
+                Privilege.SELECT.getSqlName(),
+                columns);
     }
 
     public static RequiredPrivilege ofGlobal(Privilege privilege) {

@@ -1,12 +1,11 @@
 package io.blipdb.sql.binlog;
 
-import io.blipdb.sql.type.PartialDates;
-
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.AbstractRowsEventDataDeserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.ZeroDates;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.io.Serializable;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -131,11 +129,8 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
         if (packed >> 17 == 0) {
             throw new DateTimeException("the zero date has a time of day");
         }
-        return PartialDates.createDate(yearMonth / 13, yearMonth % 13, (fields >> 17) & 31).atTime(
-                (fields >> 12) & 31,
-                (fields >> 6) & 63,
-                fields & 63,
-                micros * Temporals.NANOS_PER_MICRO);
+        return PartialDates.createDate(yearMonth / 13, yearMonth % 13, (fields >> 17) & 31)
+                .atTime((fields >> 12) & 31, (fields >> 6) & 63, fields & 63, micros * Temporals.NANOS_PER_MICRO);
     }
 
     private static long readBigEndian(ByteArrayInputStream input, int sizeBytes) throws IOException {

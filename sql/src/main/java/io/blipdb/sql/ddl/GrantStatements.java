@@ -1,7 +1,5 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.catalog.Table;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -13,6 +11,7 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -75,12 +74,15 @@ final class GrantStatements {
                 // As in MySQL, revoking SELECT on a table also revokes it on the columns.
                 for (PrivilegeScope columnScope : columnScopes) {
                     if (privileges.contains(Privilege.SELECT)
-                            || statement.selectColumns().stream().anyMatch(column -> column.equalsIgnoreCase(columnScope.column()))) {
+                            || statement.selectColumns().stream()
+                                    .anyMatch(column -> column.equalsIgnoreCase(columnScope.column()))) {
                         account = account.withPrivileges(columnScope, Set.of());
                     }
                 }
                 boolean hasColumns = statement.selectColumns().stream()
-                        .allMatch(column -> columnScopes.stream().map(PrivilegeScope::column).anyMatch(column::equalsIgnoreCase));
+                        .allMatch(column -> columnScopes.stream()
+                                .map(PrivilegeScope::column)
+                                .anyMatch(column::equalsIgnoreCase));
                 if (scope.database() != null
                         && (held.isEmpty() || !hasColumns || !(revokesAll || held.containsAll(privileges)))) {
                     throw scope.table() == null
@@ -102,7 +104,9 @@ final class GrantStatements {
             throw new SqlException(ErrorCode.ILLEGAL_GRANT_FOR_TABLE);
         }
         AccessControl.checkGrantable(
-                context.getAccount(), selectColumns.isEmpty() ? privileges : Sets.union(privileges, Set.of(Privilege.SELECT)), scope);
+                context.getAccount(),
+                selectColumns.isEmpty() ? privileges : Sets.union(privileges, Set.of(Privilege.SELECT)),
+                scope);
     }
 
     private static PrivilegeScope resolveColumn(CatalogEditor editor, PrivilegeScope table, String name) {

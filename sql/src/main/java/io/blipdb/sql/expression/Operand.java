@@ -1,10 +1,9 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;

@@ -39,7 +39,8 @@ final class AccountRows {
         boolean seesAll = reader.hasPrivilege(READ_ACCOUNTS.privilege(), READ_ACCOUNTS.scope());
         for (Account account : seesAll ? source.catalog().getAccounts().getAll() : List.of(reader)) {
             getGrantsWithUsage(account).stream()
-                    .filter(grant -> grant.scope().getLevel() == level && grant.scope().column() == null)
+                    .filter(grant ->
+                            grant.scope().getLevel() == level && grant.scope().column() == null)
                     .forEach(grant -> addGrant(account.name().toString(), grant, rows));
         }
     }

@@ -59,7 +59,7 @@ final class AccountParser {
             return RoleParser.parseGrant(tokens);
         }
         List<String> selectColumns = new ArrayList<>();
- List<String> privileges = tokens.parseList(_ -> parsePrivilege(tokens, selectColumns));
+        List<String> privileges = tokens.parseList(_ -> parsePrivilege(tokens, selectColumns));
         PrivilegeLevel level = parseLevel(tokens);
         tokens.expect("TO");
         List<UserSpecification> users = tokens.parseList(_ -> parseSpecification(tokens, false));
@@ -73,7 +73,12 @@ final class AccountParser {
         }
         tokens.rejectUnsupported("GRANT ... ", "AS");
         return new Grant(
-                privileges, selectColumns, level, users, new AccountOptions(requireTls, maxConnectionCount, null), withGrantOption);
+                privileges,
+                selectColumns,
+                level,
+                users,
+                new AccountOptions(requireTls, maxConnectionCount, null),
+                withGrantOption);
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {
@@ -84,7 +89,7 @@ final class AccountParser {
             throw SqlException.unsupported("REVOKE IF EXISTS");
         }
         List<String> selectColumns = new ArrayList<>();
- List<String> privileges = tokens.parseList(_ -> parsePrivilege(tokens, selectColumns));
+        List<String> privileges = tokens.parseList(_ -> parsePrivilege(tokens, selectColumns));
         boolean everyLevel = tokens.isAt("FROM") && privileges.equals(List.of("ALL", "GRANT OPTION"));
         PrivilegeLevel level = everyLevel ? null : parseLevel(tokens);
         tokens.expect("FROM");

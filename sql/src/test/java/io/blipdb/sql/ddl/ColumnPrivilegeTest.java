@@ -29,10 +29,12 @@ class ColumnPrivilegeTest {
 
     @Test
     void grantedColumnsAreReadable() {
-        assertThat(support.query("SELECT CONCAT(name, COUNT(*)) FROM t WHERE id = 1 GROUP BY name")).containsExactly("a1");
+        assertThat(support.query("SELECT CONCAT(name, COUNT(*)) FROM t WHERE id = 1 GROUP BY name"))
+                .containsExactly("a1");
         assertThat(support.query("SELECT COUNT(*) FROM t")).containsExactly("1");
         assertThat(support.query("SHOW GRANTS")).contains("GRANT SELECT (`id`) ON `test`.`t` TO `support`@`%`");
-        assertThat(support.query("SELECT privilege_type FROM information_schema.table_privileges")).containsExactly("INSERT");
+        assertThat(support.query("SELECT privilege_type FROM information_schema.table_privileges"))
+                .containsExactly("INSERT");
     }
 
     @Test
@@ -68,9 +70,11 @@ class ColumnPrivilegeTest {
                         "SELECT v FROM t, JSON_TABLE(JSON_ARRAY(secret), '$[*]' COLUMNS (v INT PATH '$')) j",
                         "SET @v = (SELECT secret FROM t)",
                         "INSERT INTO t (code, id) SELECT 6, secret FROM t"))
-                .allSatisfy(sql -> assertThat(support.getErrorNumber(sql)).as(sql).isEqualTo(1143));
+                .allSatisfy(
+                        sql -> assertThat(support.getErrorNumber(sql)).as(sql).isEqualTo(1143));
         assertThat(List.of("INSERT INTO t (code) VALUES (6) RETURNING secret", "CHECKSUM TABLE t"))
-                .allSatisfy(sql -> assertThat(support.getErrorNumber(sql)).as(sql).isPositive());
+                .allSatisfy(
+                        sql -> assertThat(support.getErrorNumber(sql)).as(sql).isPositive());
     }
 
     @ParameterizedTest
@@ -83,10 +87,15 @@ class ColumnPrivilegeTest {
 
     @Test
     void invalidGrantIsRefused() {
-        assertThat(root.getErrorNumber("GRANT SELECT (missing) ON test.t TO support")).isEqualTo(1054);
-        assertThat(root.getErrorNumber("GRANT SELECT (id) ON test.* TO support")).isEqualTo(1144);
-        assertThat(root.getErrorNumber("GRANT UPDATE (id) ON test.t TO support")).isEqualTo(1235);
-        assertThat(root.getErrorNumber("REVOKE SELECT (secret) ON test.t FROM support")).isEqualTo(1147);
-        assertThat(support.getErrorNumber("GRANT SELECT (secret) ON test.t TO support")).isEqualTo(1142);
+        assertThat(root.getErrorNumber("GRANT SELECT (missing) ON test.t TO support"))
+                .isEqualTo(1054);
+        assertThat(root.getErrorNumber("GRANT SELECT (id) ON test.* TO support"))
+                .isEqualTo(1144);
+        assertThat(root.getErrorNumber("GRANT UPDATE (id) ON test.t TO support"))
+                .isEqualTo(1235);
+        assertThat(root.getErrorNumber("REVOKE SELECT (secret) ON test.t FROM support"))
+                .isEqualTo(1147);
+        assertThat(support.getErrorNumber("GRANT SELECT (secret) ON test.t TO support"))
+                .isEqualTo(1142);
     }
 }

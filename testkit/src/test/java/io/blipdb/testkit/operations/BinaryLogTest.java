@@ -95,6 +95,10 @@ class BinaryLogTest {
                 UPDATE typed SET j = JSON_OBJECT('long', REPEAT('x', 70000), 'i', -2, 'j', 100000, 'k', FALSE) WHERE id = 4;
                 UPDATE typed SET u1 = u1 - 1, d0 = d0 + 1 WHERE id = 2""");
         assertSameRows(replica, ColumnTypes.QUERY);
+        executeScript("""
+                USE shop; SET sql_mode = ''; CREATE TABLE days (d DATE PRIMARY KEY, t DATETIME(2), p POINT);
+                INSERT INTO days VALUES ('1980-00-00', '1980-05-00 01:02:03.45', POINT(1, 2))""");
+        assertSameRows(replica, "SELECT CONCAT(d), CONCAT(t), HEX(p) FROM shop.days");
         if (product == Product.MARIADB) {
             executeScript("""
                     USE shop; CREATE SEQUENCE numbers CACHE 10; CREATE TABLE hosts (n BIGINT, id UUID PRIMARY KEY, v4 INET4, v6 INET6);

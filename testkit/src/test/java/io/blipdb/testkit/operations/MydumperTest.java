@@ -55,6 +55,11 @@ class MydumperTest {
                 assertThat(readValues(connection)).isEqualTo(expectedValues);
             }
 
+            // MariaDB itself loads mydumper's UUID and INET6 values as NULL, also those of its own dump.
+            String clearSql = "UPDATE shop.customer SET token = NULL, address = NULL";
+            executeSql(node, clearSql);
+            mariaDb.executeSql(clearSql);
+            expectedValues = readValues(mariaDbConnection);
             mariaDb.executeSql("DROP DATABASE shop");
             runProgram("mydumper", nodePort, Operator.ROOT_PASSWORD, "--outputdir=" + directory.resolve("out"));
             runProgram("myloader", mariaDb.getPort(), "", "--directory=" + directory.resolve("out"));

@@ -1,7 +1,5 @@
 package io.blipdb.sql.changestream.format;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 import static java.util.Objects.requireNonNull;
@@ -11,9 +9,9 @@ import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Members;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
-import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.json.JsonWriter;
 import java.math.BigDecimal;
 import java.time.Duration;

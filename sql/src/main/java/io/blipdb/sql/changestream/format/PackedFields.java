@@ -1,13 +1,10 @@
 package io.blipdb.sql.changestream.format;
 
-import java.time.LocalDate;
-
-import io.blipdb.sql.type.PartialDates;
-
 import com.google.common.math.LongMath;
-import io.blipdb.sql.type.ZeroDates;
+import io.blipdb.sql.type.PartialDates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 
 /** The encodings of MySQL that row images and binary JSON share. */
@@ -43,8 +40,8 @@ final class PackedFields {
     /** Returns the fields of {@code value} down to its seconds. */
     static long packDateTime(LocalDateTime value) {
         LocalDate date = value.toLocalDate();
- return packDate(PartialDates.getYear(date), PartialDates.getMonth(date), PartialDates.getDay(date))
-                        | packSeconds(value.toLocalTime().toSecondOfDay());
+        return packDate(PartialDates.getYear(date), PartialDates.getMonth(date), PartialDates.getDay(date))
+                | packSeconds(value.toLocalTime().toSecondOfDay());
     }
 
     /** Leaves the low bits for {@link #packSeconds}. */

@@ -1,9 +1,5 @@
 package io.blipdb.sql.ddl.edit;
 
-import io.blipdb.sql.type.TypeKind;
-
-import io.blipdb.sql.type.SqlType;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +27,8 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -206,7 +204,8 @@ public final class CatalogEditor {
 
     public void putAccount(Account account) {
         // Release 0.1.0 would take such a grant for one on the whole table.
-        if (!hasReachedVersion3 && account.grants().stream().anyMatch(grant -> grant.scope().column() != null)) {
+        if (!hasReachedVersion3
+                && account.grants().stream().anyMatch(grant -> grant.scope().column() != null)) {
             throw SqlException.unsupported("column privileges before cluster version 3");
         }
         storeInitialRoot();
@@ -241,9 +240,7 @@ public final class CatalogEditor {
 
     private void checkReadableByAllMembers(TableDefinition definition) {
         checkReadableByAllMembers(definition.collation());
-        definition
-                .columns()
-                .forEach(column -> checkReadableByAllMembers(column.type()));
+        definition.columns().forEach(column -> checkReadableByAllMembers(column.type()));
         if (definition.pendingChange() != null) {
             checkReadableByAllMembers(definition.pendingChange().target());
         }

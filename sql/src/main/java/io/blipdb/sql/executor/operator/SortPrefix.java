@@ -1,13 +1,11 @@
 package io.blipdb.sql.executor.operator;
 
-import io.blipdb.sql.type.PartialDates;
-
 import com.google.common.primitives.Longs;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,9 @@ final class SortPrefix {
             when !type.hasMembers() -> encodeBytes(type.collation().createLeadingSortKey(text, Long.BYTES));
             case byte[] bytes -> encodeBytes(bytes);
             case LocalDate date -> encodeNumber(PartialDates.packDate(date));
-            case LocalDateTime dateTime -> encodeNumber(PartialDates.packDate(dateTime.toLocalDate()) * 86_400.0 + dateTime.toLocalTime().toSecondOfDay());
+            case LocalDateTime dateTime ->
+                encodeNumber(PartialDates.packDate(dateTime.toLocalDate()) * 86_400.0
+                        + dateTime.toLocalTime().toSecondOfDay());
             case Instant instant -> encodeNumber((double) instant.getEpochSecond());
             default -> 0;
         };

@@ -1,7 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.SqlException;
@@ -13,6 +11,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.StrictEvaluationContext;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
@@ -83,7 +82,9 @@ final class ColumnConstants {
 
     private BigDecimal toYear(Object value, EvaluationContext context) {
         if (source.isTemporal()) {
-            return BigDecimal.valueOf(PartialDates.getYear(requireNonNull(TemporalConversions.toDateTime(value, source, context)).toLocalDate()));
+            return BigDecimal.valueOf(
+                    PartialDates.getYear(requireNonNull(TemporalConversions.toDateTime(value, source, context))
+                            .toLocalDate()));
         }
         BigDecimal number = NumericConversions.toDecimal(value, source, context);
         // The string '0' is the year 2000, unlike the number.
@@ -130,8 +131,10 @@ final class ColumnConstants {
             return requireNonNull(TemporalConversions.toDateTime(stored, columnType, context));
         }
         SqlType type = columnType.kind() == TypeKind.DATE ? columnType : SqlType.ofDateTime(columnType.scale());
-        LocalDateTime partial = irregular == null || columnType.kind() == TypeKind.TIMESTAMP ? null : irregular.partialValue();
-        if (partial != null && compareToNumber(Conversions.fromDateTime(partial, type, context), type, value, context) == 0) {
+        LocalDateTime partial =
+                irregular == null || columnType.kind() == TypeKind.TIMESTAMP ? null : irregular.partialValue();
+        if (partial != null
+                && compareToNumber(Conversions.fromDateTime(partial, type, context), type, value, context) == 0) {
             return partial;
         }
         long boundMicros = findFirstAbove(
@@ -151,7 +154,7 @@ final class ColumnConstants {
 
     private int compareToNumber(Object temporal, SqlType type, Object number, EvaluationContext context) {
         return NumericConversions.toDecimal(temporal, type, context)
-                        .compareTo(NumericConversions.toDecimal(number, source, context));
+                .compareTo(NumericConversions.toDecimal(number, source, context));
     }
 
     /** Returns null if the column cannot hold {@code value}. */

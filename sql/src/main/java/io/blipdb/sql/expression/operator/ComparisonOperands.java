@@ -37,7 +37,8 @@ public final class ComparisonOperands {
                     .withInheritedNullability()
                     .apply(
                             Operand.asBits(operand),
-                            (year, _) -> Objects.requireNonNull(IrregularDate.ofFields(year.intValue(), 0, 0)).toComparedValue(other.type()));
+                            (year, _) -> Objects.requireNonNull(IrregularDate.ofFields(year.intValue(), 0, 0))
+                                    .toComparedValue(other.type()));
         }
         if (comparisonType.hasDate() && !operand.type().isTemporal()) {
             return convertToDate(operand, other.type(), comparisonType, isStringConstant(operand));
@@ -128,7 +129,11 @@ public final class ComparisonOperands {
                     }
                     IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
                     if (irregular != null && irregular.isAllowed(context)) {
-                        return Conversions.fromDateTime(irregular.toComparedValue(comparisonType.kind() == TypeKind.TIMESTAMP ? comparisonType : otherType), comparisonType, context);
+                        return Conversions.fromDateTime(
+                                irregular.toComparedValue(
+                                        comparisonType.kind() == TypeKind.TIMESTAMP ? comparisonType : otherType),
+                                comparisonType,
+                                context);
                     }
                     String text = Conversions.toUnquotedText(value, source, context);
                     context.reportInvalidData(ErrorCode.INCORRECT_TEMPORAL_VALUE, otherType.getName(), text);

@@ -1,7 +1,5 @@
 package io.blipdb.sql.function.numeric;
 
-import io.blipdb.sql.type.Points;
-
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
@@ -17,6 +15,7 @@ import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.parser.tree.ArithmeticOperator;
+import io.blipdb.sql.type.Points;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.math.BigDecimal;
@@ -43,7 +42,11 @@ public final class MathFunctions {
         defineUnary(registry, "radians", Math::toRadians);
         registry.define("atan, atan2", 1, 2, call -> bindBinary(call.withDefault(1, 1.0), FastMath::atan2));
         registry.define("pow, power", 2, call -> bindBinary(call, FastMath::pow));
-        registry.define("point", 2, call -> Derivation.of(SqlType.POINT).apply(call.asDouble(0), call.asDouble(1), (x, y, _) -> Points.encodePoint(x, y)));
+        registry.define(
+                "point",
+                2,
+                call -> Derivation.of(SqlType.POINT)
+                        .apply(call.asDouble(0), call.asDouble(1), (x, y, _) -> Points.encodePoint(x, y)));
         registry.define("ln", 1, call -> bindLogarithm(call, FastMath::log));
         registry.define("log2", 1, call -> bindLogarithm(call, BinaryLogarithm::compute));
         registry.define("log10", 1, call -> bindLogarithm(call, StrictMath::log10));

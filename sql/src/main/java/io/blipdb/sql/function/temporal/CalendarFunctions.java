@@ -1,7 +1,5 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.type.PartialDates;
-
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
@@ -9,6 +7,7 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.ZeroDates;
@@ -87,7 +86,9 @@ public final class CalendarFunctions {
 
     private static @Nullable LocalDate findLastDay(LocalDate date) {
         int month = PartialDates.getMonth(date);
-        return month == 0 ? null : YearMonth.of(PartialDates.getYear(date), month).atEndOfMonth();
+        return month == 0
+                ? null
+                : YearMonth.of(PartialDates.getYear(date), month).atEndOfMonth();
     }
 
     private static long toDayNumber(LocalDateTime value) {

@@ -1,9 +1,5 @@
 package io.blipdb.sql.function.temporal;
 
-import java.time.Month;
-
-import io.blipdb.sql.type.PartialDates;
-
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
@@ -13,12 +9,14 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlLocale;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.ZeroDates;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.Month;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.type.PartialDates;
-
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
@@ -9,9 +7,9 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.parser.tree.IntervalUnit;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
-import io.blipdb.sql.type.ZeroDates;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -76,9 +74,11 @@ public final class TemporalFields {
     public static Expression createExtract(IntervalUnit unit, Expression operand) {
         return switch (unit) {
             case YEAR -> createDateField(operand, PartialDates::getYear);
-            case YEAR_MONTH -> createDateField(operand, date -> PartialDates.getYear(date) * 100 + PartialDates.getMonth(date));
+            case YEAR_MONTH ->
+                createDateField(operand, date -> PartialDates.getYear(date) * 100 + PartialDates.getMonth(date));
             case QUARTER ->
-                createDateField(operand, date -> Math.ceilDiv(PartialDates.getMonth(date), Interval.MONTHS_PER_QUARTER));
+                createDateField(
+                        operand, date -> Math.ceilDiv(PartialDates.getMonth(date), Interval.MONTHS_PER_QUARTER));
             case MONTH -> createDateField(operand, PartialDates::getMonth);
             case WEEK -> throw new IllegalArgumentException("unit WEEK must be bound as the function WEEK");
             case DAY -> createDateField(operand, PartialDates::getDay);
@@ -94,10 +94,8 @@ public final class TemporalFields {
 
     /** Creates a field that is 0 for the zero date. */
     private static Expression createDateField(Expression operand, ToIntFunction<LocalDate> field) {
-        return Derivation.of(SqlType.BIGINT)
-                .apply(
-                        TemporalOperands.asDateFields(operand),
-                        (value, _) -> (long) field.applyAsInt(value.toLocalDate()));
+        return Derivation.of(SqlType.BIGINT).apply(TemporalOperands.asDateFields(operand), (value, _) ->
+                (long) field.applyAsInt(value.toLocalDate()));
     }
 
     /** Creates a field that is NULL for the zero date. */

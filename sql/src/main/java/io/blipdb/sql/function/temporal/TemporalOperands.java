@@ -1,11 +1,10 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.type.PartialDates;
-
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;

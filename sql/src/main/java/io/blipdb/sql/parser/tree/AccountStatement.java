@@ -68,8 +68,11 @@ public sealed interface AccountStatement extends Statement {
             implements AccountStatement {}
 
     /** A null {@code level} is {@code REVOKE ALL, GRANT OPTION}, which applies to every level. */
-    record Revoke(List<String> privileges, List<String> selectColumns, @Nullable PrivilegeLevel level, List<UserName> users)
-            implements AccountStatement {}
+    record Revoke(
+            List<String> privileges,
+            List<String> selectColumns,
+            @Nullable PrivilegeLevel level,
+            List<UserName> users) implements AccountStatement {}
 
     record GrantRoles(List<UserName> roles, List<UserName> users, boolean adminOption) implements AccountStatement {}
 

@@ -1,7 +1,5 @@
 package io.blipdb.sql.planner.optimizer;
 
-import java.util.function.Supplier;
-
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
@@ -19,6 +17,7 @@ import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.type.CharacterSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the planning of one statement depends on. The session provides one per planned statement. */

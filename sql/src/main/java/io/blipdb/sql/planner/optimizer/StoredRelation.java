@@ -115,7 +115,9 @@ public final class StoredRelation implements Relation {
     }
 
     public List<String> listReadColumnNames() {
-        return readColumns.stream().mapToObj(position -> table.getColumns().get(position).name()).toList();
+        return readColumns.stream()
+                .mapToObj(position -> table.getColumns().get(position).name())
+                .toList();
     }
 
     /** Returns the read columns, without those that only conjuncts use for which {@code isEnforced} holds. */

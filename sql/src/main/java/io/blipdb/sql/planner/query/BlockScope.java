@@ -1,9 +1,5 @@
 package io.blipdb.sql.planner.query;
 
-import io.blipdb.sql.planner.optimizer.StoredRelation;
-
-import io.blipdb.sql.type.ZeroDates;
-
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
@@ -28,9 +24,11 @@ import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.ZeroDates;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -161,8 +159,9 @@ class BlockScope implements Scope {
             return getColumn(column).bindDefault();
         }
         if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
-            return Logic.createIsNull(
-                    Operand.asDateTimeOrZero(bindExpression(test.operand())).map((value, _) -> value.equals(ZeroDates.DATETIME) ? null : value).expression());
+            return Logic.createIsNull(Operand.asDateTimeOrZero(bindExpression(test.operand()))
+                    .map((value, _) -> value.equals(ZeroDates.DATETIME) ? null : value)
+                    .expression());
         }
         if (node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase("current_user")) {
             AccountName definer = environment.findDefiner();
@@ -292,8 +291,12 @@ class BlockScope implements Scope {
 
     /** Like {@link #requireSelectPrivilege}, but outside views, privileges on the columns that are read suffice. */
     final void requireColumnPrivileges(SourceTable source) {
-        if (source.getRelation() instanceof StoredRelation stored && !stored.getTable().isTemporary() && environment.views().isEmpty()) {
-            getState().getContext().requireColumnPrivileges(stored.getTable().getQualifiedName(), stored::listReadColumnNames);
+        if (source.getRelation() instanceof StoredRelation stored
+                && !stored.getTable().isTemporary()
+                && environment.views().isEmpty()) {
+            getState()
+                    .getContext()
+                    .requireColumnPrivileges(stored.getTable().getQualifiedName(), stored::listReadColumnNames);
         } else {
             requireSelectPrivilege(source);
         }

@@ -1,7 +1,5 @@
 package io.blipdb.sql.session.plan;
 
-import java.util.function.Supplier;
-
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -27,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the planning of one statement, and records what the plan depends on. */

@@ -1,8 +1,7 @@
 package io.blipdb.sql.type.codec;
 
-import io.blipdb.sql.type.PartialDates;
-
 import io.blipdb.sql.type.Members;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;

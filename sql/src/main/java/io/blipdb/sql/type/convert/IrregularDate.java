@@ -1,16 +1,12 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.TypeKind;
-
-import io.blipdb.sql.type.SqlType;
-
-import java.time.Duration;
-
-import io.blipdb.sql.type.PartialDates;
-
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.PartialDates;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeKind;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param nextValidDate the first date of the calendar that sorts after it
  * @param partialValue its value if it is one of the {@link PartialDates}; no other can be stored
  */
-public record IrregularDate(boolean hasZeroPart, LocalDate nextValidDate, @Nullable LocalDateTime partialValue) {
+public record IrregularDate(
+        boolean hasZeroPart,
+        LocalDate nextValidDate,
+        @Nullable LocalDateTime partialValue) {
     /** Returns null for a date of the calendar, and for fields that MySQL accepts under no mode. */
     public static @Nullable IrregularDate ofFields(int year, int month, int day) {
         if (year > Temporals.MAX_YEAR || month > 12 || day > 31) {
@@ -30,20 +29,31 @@ public record IrregularDate(boolean hasZeroPart, LocalDate nextValidDate, @Nulla
         }
         LocalDate monthStart = LocalDate.of(year, Math.max(month, 1), 1);
         if (month == 0 || day == 0) {
-            return new IrregularDate(true, monthStart, (year | month | day) == 0 ? null : PartialDates.createDate(year, month, day).atStartOfDay());
+            return new IrregularDate(
+                    true,
+                    monthStart,
+                    (year | month | day) == 0
+                            ? null
+                            : PartialDates.createDate(year, month, day).atStartOfDay());
         }
         return day > monthStart.lengthOfMonth() ? new IrregularDate(false, monthStart.plusMonths(1), null) : null;
     }
 
     /** {@code timeOfDay} is null if it is not known exactly. */
     IrregularDate withTime(@Nullable Duration timeOfDay) {
-        return new IrregularDate(hasZeroPart, nextValidDate,
-            partialValue == null || timeOfDay == null || timeOfDay.toDays() > 0 ? null : partialValue.plus(timeOfDay));
+        return new IrregularDate(
+                hasZeroPart,
+                nextValidDate,
+                partialValue == null || timeOfDay == null || timeOfDay.toDays() > 0
+                        ? null
+                        : partialValue.plus(timeOfDay));
     }
 
     /** Returns a value that sorts like this date. Unless it is partial, its nanoseconds keep it from equalling any other. */
     public LocalDateTime toComparedValue(SqlType otherType) {
-        return partialValue != null && otherType.kind() != TypeKind.TIMESTAMP ? partialValue : nextValidDate.atStartOfDay().minusNanos(1);
+        return partialValue != null && otherType.kind() != TypeKind.TIMESTAMP
+                ? partialValue
+                : nextValidDate.atStartOfDay().minusNanos(1);
     }
 
     public boolean isAllowed(ConversionContext context) {

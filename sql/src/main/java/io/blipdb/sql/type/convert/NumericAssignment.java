@@ -1,12 +1,11 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
@@ -46,7 +45,9 @@ final class NumericAssignment {
         if (assigned.source().isTemporal()) {
             return checkYear(
                     assigned,
-                    PartialDates.getYear(requireNonNull(TemporalConversions.toDateTime(assigned.value(), assigned.source(), assigned.context())).toLocalDate()));
+                    PartialDates.getYear(requireNonNull(TemporalConversions.toDateTime(
+                                    assigned.value(), assigned.source(), assigned.context()))
+                            .toLocalDate()));
         }
         boolean isNegative = assigned.value() instanceof BigDecimal number && number.signum() < 0;
         RoundingMode rounding =

@@ -1,7 +1,5 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.Points;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -14,6 +12,7 @@ import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.Points;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;

@@ -1,10 +1,7 @@
 package io.blipdb.sql.type.convert;
 
-import org.jspecify.annotations.Nullable;
-
-import io.blipdb.sql.type.PartialDates;
-
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
@@ -16,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Assignment to temporal columns. Outside strict mode, an invalid value becomes the zero value. */
 final class TemporalAssignment {
@@ -50,7 +48,7 @@ final class TemporalAssignment {
         LocalDateTime rounded = Temporals.roundDateTime(parsed.value(), target.scale());
         if (rounded.getYear() > Temporals.MAX_YEAR
                 || TemporalConversions.isForbiddenZero(rounded, assigned.context())
- || (target.kind() == TypeKind.TIMESTAMP && PartialDates.isPartial(rounded.toLocalDate()))) {
+                || (target.kind() == TypeKind.TIMESTAMP && PartialDates.isPartial(rounded.toLocalDate()))) {
             reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);
             return Values.getImplicitDefault(target);
         }
@@ -65,7 +63,8 @@ final class TemporalAssignment {
 
     /** Returns null for an invalid value, and throws error 1235 for one that only MySQL can store. */
     private static TemporalParser.@Nullable Result<LocalDateTime> parsePartialDate(AssignedValue assigned) {
-        IrregularDate date = TemporalConversions.parseIrregularDate(assigned.value(), assigned.source(), assigned.context());
+        IrregularDate date =
+                TemporalConversions.parseIrregularDate(assigned.value(), assigned.source(), assigned.context());
         if (date == null || !date.isAllowed(assigned.context())) {
             return null;
         }

@@ -1,13 +1,12 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
@@ -147,7 +146,8 @@ public final class TemporalConversions {
     }
 
     public static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {
-        return ZeroDates.isZero(value) && context.hasSqlMode(PartialDates.isPartial(value.toLocalDate()) ? "NO_ZERO_IN_DATE" : "NO_ZERO_DATE");
+        return ZeroDates.isZero(value)
+                && context.hasSqlMode(PartialDates.isPartial(value.toLocalDate()) ? "NO_ZERO_IN_DATE" : "NO_ZERO_DATE");
     }
 
     /** Rounds a temporal {@code value} to whole seconds, and returns any other value unchanged. */

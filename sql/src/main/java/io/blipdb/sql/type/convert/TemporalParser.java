@@ -144,7 +144,8 @@ public final class TemporalParser {
         } catch (DateTimeException _) {
             boolean isTimeValid = fields[3] < 24 && fields[4] < 60 && fields[5] < 60;
             IrregularDate date = isTimeValid ? IrregularDate.ofFields(year, fields[1], fields[2]) : null;
-            Duration timeOfDay = Duration.ofSeconds(fields[3] * 3600L + fields[4] * 60L + fields[5], micros * Temporals.NANOS_PER_MICRO);
+            Duration timeOfDay = Duration.ofSeconds(
+                    fields[3] * 3600L + fields[4] * 60L + fields[5], micros * Temporals.NANOS_PER_MICRO);
             irregularDate = date == null ? null : date.withTime(position < text.length() ? null : timeOfDay);
             return null;
         }

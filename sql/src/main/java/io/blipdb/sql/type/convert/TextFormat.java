@@ -1,7 +1,5 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.PartialDates;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -9,10 +7,10 @@ import com.google.common.primitives.Longs;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.JsonValue;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.json.JsonWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
