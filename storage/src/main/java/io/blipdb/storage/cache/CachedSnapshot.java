@@ -2,11 +2,11 @@ package io.blipdb.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.storage.ReferenceCount;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.index.SearchKey;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A reference-counted snapshot that is read through a {@link PageCache} while it is the latest one. Thread-safe. */
@@ -17,7 +17,7 @@ public final class CachedSnapshot {
     private static final int MAX_DOUBLING_COUNT = 7;
 
     private final StoreSnapshot source;
-    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final ReferenceCount referenceCount = new ReferenceCount();
     private volatile @Nullable PageCache cache;
 
     /** Takes ownership of {@code source}, and starts with one reference and no cache. */
@@ -42,12 +42,12 @@ public final class CachedSnapshot {
 
     /** Adds a reference. The caller must already hold one. */
     public CachedSnapshot retain() {
-        referenceCount.incrementAndGet();
+        referenceCount.retain();
         return this;
     }
 
     public void release() {
-        if (referenceCount.decrementAndGet() == 0) {
+        if (referenceCount.release()) {
             source.close();
         }
     }
@@ -171,7 +171,7 @@ public final class CachedSnapshot {
     }
 
     private void runIfOpen(Runnable action) {
-        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
+        if (referenceCount.tryRetain()) {
             try {
                 action.run();
             } finally {

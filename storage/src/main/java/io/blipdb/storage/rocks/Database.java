@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.ReferenceCount;
 import io.blipdb.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -39,7 +39,7 @@ final class Database {
 
     private final Path directory;
     private final RocksDB rocks;
-    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final ReferenceCount referenceCount = new ReferenceCount();
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
     private long durableSeqno;
     private volatile boolean obsolete;
@@ -92,14 +92,14 @@ final class Database {
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */
     RocksDB retain() {
-        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+        if (!referenceCount.tryRetain()) {
             throw new IllegalStateException("The store in " + directory + " is closed");
         }
         return rocks;
     }
 
     void release() {
-        if (referenceCount.decrementAndGet() == 0) {
+        if (referenceCount.release()) {
             rocks.close();
             if (obsolete) {
                 Directories.deleteRecursively(directory);
