@@ -77,6 +77,16 @@ class ArchitectureTest {
     }
 
     @Test
+    void noClassUsesTheCachesOfGuava() {
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.google.common.cache..")
+                .because("Caffeine is the cache library")
+                .check(CLASSES);
+    }
+
+    @Test
     void protocolCoreHasNoIoClockOrThreads() {
         noClasses()
                 .that()

@@ -1,14 +1,16 @@
 package io.blipdb.replication.lock;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.blipdb.replication.HotKey;
 import io.blipdb.replication.RowKey;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,10 +32,9 @@ public final class ContentionTracker {
         long periodStartNanos;
     }
 
-    private final Cache<RowKey, KeyStatistics> statistics = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(MAX_KEY_COUNT)
-            .build();
+    /** In access order. A cache that admits by frequency could drop a new key before it reaches the threshold. */
+    private final SequencedMap<RowKey, KeyStatistics> statistics = new LinkedHashMap<>(16, 0.75f, true);
+
     private final Map<RowKey, Long> contendedSinceNanosByKey = new ConcurrentHashMap<>();
     private final Cache<RowKey, Boolean> observedCounters;
     private final Cache<RowKey, Boolean> hotCounters;
@@ -44,14 +45,16 @@ public final class ContentionTracker {
 
     public ContentionTracker(Ticker ticker) {
         this.ticker = ticker;
-        this.hotCounters = CacheBuilder.newBuilder()
+        this.hotCounters = Caffeine.newBuilder()
+                .executor(Runnable::run)
                 .maximumSize(MAX_KEY_COUNT)
-                .ticker(ticker)
+                .ticker(ticker::read)
                 .expireAfterAccess(Duration.ofNanos(CONTENDED_NANOS))
                 .build();
-        this.observedCounters = CacheBuilder.newBuilder()
+        this.observedCounters = Caffeine.newBuilder()
+                .executor(Runnable::run)
                 .maximumSize(MAX_KEY_COUNT)
-                .ticker(ticker)
+                .ticker(ticker::read)
                 .expireAfterWrite(Duration.ofSeconds(30))
                 .build();
     }
@@ -59,7 +62,10 @@ public final class ContentionTracker {
     /** Records a conflict, or a wait that prevented one. Every node sees all waits. */
     public synchronized void recordConflict(byte[] key) {
         var rowKey = new RowKey(key);
-        KeyStatistics entry = statistics.asMap().computeIfAbsent(rowKey, _ -> new KeyStatistics());
+        KeyStatistics entry = statistics.computeIfAbsent(rowKey, _ -> new KeyStatistics());
+        if (statistics.size() > MAX_KEY_COUNT) {
+            statistics.pollFirstEntry();
+        }
         long nowNanos = ticker.read();
         if (entry.conflictCount++ == 0 || nowNanos - entry.periodStartNanos > PERIOD_NANOS) {
             entry.periodStartNanos = nowNanos;
@@ -99,7 +105,7 @@ public final class ContentionTracker {
     }
 
     public synchronized List<HotKey> getHotKeys() {
-        return statistics.asMap().entrySet().stream()
+        return statistics.entrySet().stream()
                 .map(entry -> new HotKey(entry.getKey().bytes(), entry.getValue().conflictCount))
                 .sorted(Comparator.comparingLong(HotKey::conflictCount).reversed())
                 .limit(REPORTED_KEY_COUNT)

@@ -1,6 +1,6 @@
 package io.blipdb.replication.lock;
 
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.blipdb.replication.RowKey;
 import java.util.Map;
 
@@ -15,7 +15,8 @@ public final class UpdatePredictor {
 
     private record Read(RowKey key, long columnMask) {}
 
-    private final Map<Read, Integer> scores = CacheBuilder.newBuilder()
+    private final Map<Read, Integer> scores = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumSize(MAX_READ_COUNT)
             .<Read, Integer>build()
             .asMap();

@@ -1,7 +1,7 @@
 package io.blipdb.storage.buffer;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.blipdb.storage.index.SearchKey;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,8 +25,10 @@ final class RangeCountCache {
 
     private record Count(long version, long entryCount) {}
 
-    private final Cache<Range, Count> counts =
-            CacheBuilder.newBuilder().maximumSize(MAX_RANGE_COUNT).build();
+    private final Cache<Range, Count> counts = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_RANGE_COUNT)
+            .build();
 
     void recordCount(byte[] from, byte[] to, long version, long entryCount) {
         if (entryCount > ENTRIES_PER_CHANGE) {

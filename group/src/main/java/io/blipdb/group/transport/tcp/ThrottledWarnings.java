@@ -1,6 +1,6 @@
 package io.blipdb.group.transport.tcp;
 
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 final class ThrottledWarnings {
     private static final Logger LOGGER = LoggerFactory.getLogger(TcpLinks.class);
 
-    private final Map<String, Boolean> recentMessages = CacheBuilder.newBuilder()
+    private final Map<String, Boolean> recentMessages = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumSize(1000)
             .expireAfterWrite(Duration.ofMinutes(1))
             .<String, Boolean>build()
