@@ -34,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Implements the life cycle of a {@link Transaction}, and maps its operations to kinds of access. */
+/** Implements the life cycle of a {@link Transaction} and its statements. {@link TransactionData} does the reads and writes. */
 public final class ReplicatedTransaction implements Transaction {
     /** From this retry on, a transaction first locks everything that its predecessor used. */
     private static final int FIRST_LOCKING_RETRY = 2;
@@ -302,7 +302,7 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
         var range = new Access(
-                getLockingKind(mode),
+                ReadKinds.getLockingKind(mode),
                 Keys.getKeyspaceStart(keyspaceId),
                 Keys.getKeyspaceEnd(keyspaceId),
                 ColumnMask.ALL);
@@ -311,12 +311,12 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
-        return getData().lockKey(key, getLockingKind(mode), waitPolicy);
+        return getData().lockKey(key, ReadKinds.getLockingKind(mode), waitPolicy);
     }
 
     @Override
     public RowReservation beginReservation(long rowCount, LockMode mode) {
-        return getData().getLocks().beginReservation(rowCount, getLockingKind(mode));
+        return getData().getLocks().beginReservation(rowCount, ReadKinds.getLockingKind(mode));
     }
 
     @Override
@@ -595,24 +595,10 @@ public final class ReplicatedTransaction implements Transaction {
 
     /** Returns null for a read that is not recorded. */
     private @Nullable AccessKind getAccessKind(LockMode mode) {
-        return switch (mode) {
-            case SHARED, EXCLUSIVE -> getLockingKind(mode);
-            case CERTIFIED -> AccessKind.READ;
-            case REFERENCED -> AccessKind.REFERENCE;
-            case PLAIN ->
-                (certifiesReads || speculative)
-                        ? AccessKind.READ
-                        : switch (singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel) {
-                            case SERIALIZABLE -> AccessKind.READ;
-                            case REPEATABLE_READ -> AccessKind.SNAPSHOT_READ;
-                            case READ_COMMITTED -> snapshot.isUnverified() ? AccessKind.SNAPSHOT_READ : null;
-                        };
-        };
-    }
-
-    private static AccessKind getLockingKind(LockMode mode) {
-        checkArgument(mode == LockMode.SHARED || mode == LockMode.EXCLUSIVE, "Mode %s takes no row lock", mode);
-        return mode == LockMode.SHARED ? AccessKind.SHARED : AccessKind.EXCLUSIVE;
+        if (mode == LockMode.PLAIN && (certifiesReads || speculative)) {
+            return AccessKind.READ;
+        }
+        return ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
     }
 
     private static CompletableFuture<@Nullable Void> createNotPrimaryFuture() {
