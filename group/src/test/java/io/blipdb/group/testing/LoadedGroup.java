@@ -142,10 +142,6 @@ public final class LoadedGroup {
         return streamLinks().mapToLong(link -> link.maxQueuedBytes).max().orElseThrow();
     }
 
-    public long getSentBytes() {
-        return streamLinks().mapToLong(link -> link.sentBytes).sum();
-    }
-
     private Stream<ModelLink> streamLinks() {
         return members.stream().flatMap(member -> member.links.stream());
     }

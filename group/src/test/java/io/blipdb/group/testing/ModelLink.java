@@ -36,7 +36,6 @@ final class ModelLink {
     private boolean isInterrupted;
     private boolean isTransmitting;
 
-    long sentBytes;
     long maxQueuedBytes;
 
     ModelLink(EventQueue events, ModelMember sender, ModelMember receiver, long bytesPerSecond) {
@@ -100,7 +99,6 @@ final class ModelLink {
     }
 
     private void transmitPacket(TrafficClass trafficClass, byte[] packet, long departureNanos) {
-        sentBytes += packet.length;
         unreadBytes += packet.length;
         // TCP counts its window in segments, however small they are.
         unacknowledgedBytes += isInterrupted ? Math.max(packet.length, 500) : 0;

@@ -14,7 +14,6 @@ import io.blipdb.router.protocol.NodeAddress;
 import io.blipdb.router.protocol.Progress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +55,7 @@ class BalancingTest {
     void connectClients() {
         runFor(Duration.ofSeconds(6));
         for (int index = 0; index < SESSION_COUNT; index++) {
-            sessions.add(core.acceptClient(new SilentClient()));
+            sessions.add(core.acceptClient(new DiscardingClient()));
         }
         runFor(Duration.ofSeconds(5));
     }
@@ -202,29 +201,5 @@ class BalancingTest {
             bodyWriter.accept(body);
             return body;
         }
-    }
-
-    private static final class SilentClient implements ClientLink {
-        @Override
-        public InetSocketAddress getAddress() {
-            return new InetSocketAddress(0);
-        }
-
-        @Override
-        public void writeOutput(ByteBuf bytes) {}
-
-        @Override
-        public long getPendingBytes() {
-            return 0;
-        }
-
-        @Override
-        public void setReading(boolean isReading) {}
-
-        @Override
-        public void startTls(ByteBuf pendingInput) {}
-
-        @Override
-        public void close() {}
     }
 }

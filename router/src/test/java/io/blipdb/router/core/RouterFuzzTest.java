@@ -18,8 +18,6 @@ import io.blipdb.router.protocol.Progress;
 import io.blipdb.router.protocol.StateEntry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,31 +160,5 @@ class RouterFuzzTest extends Ticker {
                 close();
             }
         }
-    }
-
-    private static final class DiscardingClient implements ClientLink {
-        @Override
-        public InetSocketAddress getAddress() {
-            return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-        }
-
-        @Override
-        public void writeOutput(ByteBuf bytes) {}
-
-        @Override
-        public long getPendingBytes() {
-            return 0;
-        }
-
-        @Override
-        public void setReading(boolean isReading) {}
-
-        @Override
-        public void startTls(ByteBuf pendingInput) {
-            pendingInput.release();
-        }
-
-        @Override
-        public void close() {}
     }
 }

@@ -31,17 +31,12 @@ final class CreateViewStatement {
     CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
         this.statement = statement;
         this.collation = planning.getConnectionCollation();
-        var describer =
-                new ViewDescriber(
-                        planning.getCatalog(),
-                        planning.getTransactionManager(),
-                        planning.getDefaultDatabase(),
-                        planning::requirePrivilege) {
-                    @Override
-                    public Collation getConnectionCollation() {
-                        return collation;
-                    }
-                };
+        var describer = new ViewDescriber(planning) {
+            @Override
+            public Collation getConnectionCollation() {
+                return collation;
+            }
+        };
         this.queryText = new ViewNormalizer(statement, planning).normalizeQuery();
         this.queryColumnNames = describer.describeQuery(SqlParser.parseQuery(queryText)).stream()
                 .map(ResultColumn::name)

@@ -43,6 +43,15 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
         this.privilegeConsumer = privilegeConsumer;
     }
 
+    /** Describes views in the catalog and default database of {@code planning}, which also checks the privileges. */
+    public ViewDescriber(PlanningContext planning) {
+        this(
+                planning.getCatalog(),
+                planning.getTransactionManager(),
+                planning.getDefaultDatabase(),
+                planning::requirePrivilege);
+    }
+
     /** Returns no columns, and adds a warning, if the view's query is no longer valid. */
     static List<ResultColumn> describeView(View view, MetadataSource source) {
         try {
@@ -111,11 +120,7 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
     /** Returns the replicated tables that {@code query} reads, also through views. */
     public static List<QualifiedName> listBaseTables(Query query, PlanningContext planning) {
         List<QualifiedName> tables = new ArrayList<>();
-        new ViewDescriber(
-                planning.getCatalog(),
-                planning.getTransactionManager(),
-                planning.getDefaultDatabase(),
-                planning::requirePrivilege) {
+        new ViewDescriber(planning) {
             @Override
             public void recordTableUse(QualifiedName table, boolean exclusive) {
                 tables.add(table);

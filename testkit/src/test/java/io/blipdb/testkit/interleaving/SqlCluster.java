@@ -18,6 +18,7 @@ import io.blipdb.testkit.simulation.cluster.SimulationContext;
 import io.blipdb.testkit.simulation.cluster.ThreadSafeBroadcasts;
 import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.SimulatedEventLoop;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.NetworkFaults;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;

@@ -10,6 +10,7 @@ import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.testkit.simulation.cluster.NodeProcess;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.SimulatedEventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class SqlProcess {
     private final SimulatedNode node;
     private final NodeProcess process;
     private final SqlEngine engine;
-    private final SimulatedNettyLoop eventLoop;
+    private final SimulatedEventLoop eventLoop;
     private @Nullable SocketlessServer server;
 
     SqlProcess(SimulatedNode node, Scheduler scheduler) {
@@ -35,7 +36,7 @@ final class SqlProcess {
                 new SqlEngineOptions(
                         node.toString(), "", 2, Duration.ofHours(1), Path.of(System.getProperty("java.io.tmpdir"))),
                 Map::of);
-        eventLoop = new SimulatedNettyLoop(scheduler, process.getClientThread());
+        eventLoop = new SimulatedEventLoop(scheduler, process.getClientThread());
         eventLoop.execute(() -> server = new SocketlessServer(engine, process.getChannels(), eventLoop));
     }
 

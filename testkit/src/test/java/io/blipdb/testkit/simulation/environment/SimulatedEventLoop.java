@@ -1,6 +1,5 @@
-package io.blipdb.testkit.routing;
+package io.blipdb.testkit.simulation.environment;
 
-import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -14,14 +13,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated thread as a Netty event loop without sockets, whose timers run on virtual time. */
-final class SimulatedNettyLoop extends AbstractScheduledEventExecutor implements EventLoop {
+public final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
     private final Scheduler scheduler;
     private final Executor thread;
     private final Ticker ticker;
     private volatile @Nullable Thread runningThread;
     private long wakeUpNanos = Long.MAX_VALUE;
 
-    SimulatedNettyLoop(Scheduler scheduler, Executor thread) {
+    public SimulatedEventLoop(Scheduler scheduler, Executor thread) {
         this.scheduler = scheduler;
         this.thread = thread;
         ticker = new VirtualTicker(scheduler);
