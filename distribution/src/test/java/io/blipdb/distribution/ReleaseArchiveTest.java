@@ -21,6 +21,7 @@ class ReleaseArchiveTest {
         SystemCommands.runCommand(
                 "tar", "--extract", "--strip-components=1", "--directory", installation, "--file", archive);
 
+        assertThat(MarkdownLinks.findDeadLinks(installation)).isEmpty();
         assertThat(SystemCommands.runCommand(installation.resolve("blipdb"), "demo"))
                 .contains(" 0 view changes", " 0 failed requests", "no seat sold twice");
         for (String command : List.of("node", "router")) {
