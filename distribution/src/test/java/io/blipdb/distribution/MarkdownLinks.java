@@ -22,12 +22,15 @@ final class MarkdownLinks {
     static List<String> findDeadLinks(Path directory) throws IOException {
         List<String> deadLinks = new ArrayList<>();
         try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path page : paths.filter(path -> path.toString().endsWith(".md")).toList()) {
-                Matcher link = RELATIVE_LINK.matcher(CODE.matcher(Files.readString(page)).replaceAll(""));
+            for (Path page :
+                    paths.filter(path -> path.toString().endsWith(".md")).toList()) {
+                Matcher link = RELATIVE_LINK.matcher(
+                        CODE.matcher(Files.readString(page)).replaceAll(""));
                 while (link.find()) {
                     Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
                     String anchor = link.group(2);
-                    if (!Files.exists(target) || (anchor != null && !listAnchors(target).contains(anchor))) {
+                    if (!Files.exists(target)
+                            || (anchor != null && !listAnchors(target).contains(anchor))) {
                         deadLinks.add(directory.relativize(page) + ": " + link.group());
                     }
                 }
@@ -40,7 +43,10 @@ final class MarkdownLinks {
     private static List<String> listAnchors(Path page) throws IOException {
         return HEADING.matcher(Files.readString(page))
                 .results()
-                .map(heading -> heading.group(1).toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+                .map(heading -> heading.group(1)
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
                 .toList();
     }
 }

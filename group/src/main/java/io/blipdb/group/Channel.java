@@ -5,14 +5,14 @@ public enum Channel {
     /** Small messages that never queue behind payloads. */
     LOCKS,
     /** The negotiation of a full copy. */
-    STATE_TRANSFER,
+    FULL_COPY,
     /** Small messages of administrative commands. */
     ADMIN,
     /**
      * The chunks of a full copy and their requests, of which the receiver must bound how many are outstanding. Where
      * possible they bypass the group's thread and connections, so they may be delivered on another thread.
      */
-    TRANSFER_CHUNKS,
+    FULL_COPY_CHUNKS,
     /** Small messages about client connections, from cluster version 3. */
     SESSIONS,
     /** Reports of disk space and heap, only for members that support cluster version 3. */

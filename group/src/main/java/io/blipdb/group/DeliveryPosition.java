@@ -2,7 +2,7 @@ package io.blipdb.group;
 
 /**
  * A point at which delivery can resume. The consumer stores it atomically with the effects of the batches through
- * {@code seqno}, so it also travels with every snapshot and backup.
+ * {@code seqno}, so it also travels with every full copy and backup.
  *
  * @param groupState the view and deduplication state; opaque, and a few hundred bytes long
  */

@@ -52,14 +52,14 @@ public interface Group {
     /** Reports that a restart resumes at or after {@code position}, so the log may discard what precedes it. */
     void reportDurable(DeliveryPosition position);
 
-    /** Retains the log after the last {@link #reportDurable} position. A donor pins before it takes a snapshot. */
+    /** Retains the log after the last {@link #reportDurable} position. A donor pins before it creates a checkpoint. */
     LogPin pinLog();
 
     /**
-     * Answers {@link GroupListener#onSnapshotNeeded}: delivery resumes after {@code position}, which the store now
-     * holds durably. After a failed transfer, pass the unchanged position to be asked again with current donors.
+     * Answers {@link GroupListener#onFullCopyNeeded}: delivery resumes after {@code position}, which the store now
+     * holds durably. After a failed copy, pass the unchanged position to be asked again with current donors.
      */
-    void installSnapshot(DeliveryPosition position);
+    void installFullCopy(DeliveryPosition position);
 
     /** Sends {@code payload} to one member, possibly the local one. It may be lost, duplicated or reordered. */
     void send(int memberId, Channel channel, byte[] payload);

@@ -17,12 +17,12 @@ public interface GroupListener {
     void onBroadcastFailed(Object context, BroadcastFailure failure);
 
     /**
-     * Reports that no reachable log holds the next entry. Delivery stops until {@link Group#installSnapshot}.
+     * Reports that no reachable log holds the next entry. Delivery stops until {@link Group#installFullCopy}.
      *
      * @param donorIds reachable members that are ahead, best first; never empty
      */
-    void onSnapshotNeeded(List<Integer> donorIds);
+    void onFullCopyNeeded(List<Integer> donorIds);
 
-    /** Receives a payload of {@link Group#send}; for {@link Channel#TRANSFER_CHUNKS}, on any thread. */
+    /** Receives a payload of {@link Group#send}; for {@link Channel#FULL_COPY_CHUNKS}, on any thread. */
     void onDirectMessage(int senderId, Channel channel, byte[] payload);
 }

@@ -26,7 +26,7 @@ public record ReplicationStatus(
         /** Outside the primary component. */
         NON_PRIMARY,
         /** Receiving a full copy of the store. */
-        RECEIVING_SNAPSHOT,
+        RECEIVING_FULL_COPY,
         /** Applying what it missed, before it enters the primary component. */
         CATCHING_UP,
         SYNCED,

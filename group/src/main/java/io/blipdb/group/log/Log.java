@@ -36,7 +36,7 @@ public interface Log {
     /** Removes the entries after {@code seqno}, which must be at least {@code getFirstSeqno() - 1}. */
     void truncateAfter(long seqno);
 
-    /** Removes all entries and continues after a snapshot at {@code seqno} and {@code epoch}. Keeps the metadata. */
+    /** Removes all entries and continues after a full copy at {@code seqno} and {@code epoch}. Keeps the metadata. */
     void reset(long seqno, long epoch);
 
     /** Replaces the metadata atomically. Costs two extra fsyncs: use it for promises and checkpoints, not per entry. */

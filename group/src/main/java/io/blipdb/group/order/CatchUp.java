@@ -97,7 +97,7 @@ public final class CatchUp {
         window.cancelRequests(memberId);
     }
 
-    public void onSnapshotInstalled() {
+    public void onFullCopyInstalled() {
         unavailableTimer.reset();
         beyondRetention = false;
     }

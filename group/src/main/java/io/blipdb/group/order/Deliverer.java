@@ -30,7 +30,7 @@ public final class Deliverer {
     private final Deque<OutstandingBatch> outstandingBatches = new ArrayDeque<>();
     private DeliveryFilter filter;
     private long outstandingBytes;
-    /** The consumer's position at start or after a snapshot. Entries up to it only rebuild the filter's state. */
+    /** The consumer's position at start or after a full copy. Entries up to it only rebuild the filter's state. */
     private long startSeqno;
 
     private long appliedSeqno;
@@ -54,7 +54,7 @@ public final class Deliverer {
         return filter.getMembership();
     }
 
-    /** Returns whether delivery waits for a snapshot. */
+    /** Returns whether delivery waits for a full copy. */
     public boolean isSuspended() {
         return suspended;
     }

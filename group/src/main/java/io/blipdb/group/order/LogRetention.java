@@ -7,7 +7,7 @@ import io.blipdb.group.state.Peer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Keeps the entries that a restart of the local store, or a running snapshot transfer, would replay. */
+/** Keeps the entries that a restart of the local store, or a running full copy, would replay. */
 public final class LogRetention {
     private final NodeContext context;
     private final Map<Object, Long> pinnedSeqnos = new HashMap<>();

@@ -16,6 +16,7 @@ import io.blipdb.group.order.Deliverer;
 import io.blipdb.group.order.Election;
 import io.blipdb.group.order.EntryStreamer;
 import io.blipdb.group.order.FetchServer;
+import io.blipdb.group.order.FullCopyCoordinator;
 import io.blipdb.group.order.LogRetention;
 import io.blipdb.group.order.Outbox;
 import io.blipdb.group.order.PayloadCache;
@@ -23,7 +24,6 @@ import io.blipdb.group.order.PayloadResolver;
 import io.blipdb.group.order.ReadBarrier;
 import io.blipdb.group.order.Sequencer;
 import io.blipdb.group.order.SequencerMonitor;
-import io.blipdb.group.order.SnapshotCoordinator;
 import io.blipdb.group.state.NodeContext;
 
 /** Wires the parts of one member's protocol core together. */
@@ -40,7 +40,7 @@ final class Components {
     final CommitTracker commitTracker;
     final Deliverer deliverer;
     final ReadBarrier barrier;
-    final SnapshotCoordinator snapshots;
+    final FullCopyCoordinator fullCopies;
     final LogRetention retention;
     final ClusterIdGuard clusterIdGuard;
     final RollbackGuard rollbackGuard;
@@ -66,7 +66,7 @@ final class Components {
         commitTracker = new CommitTracker(context);
         deliverer = new Deliverer(context, listener, outbox, storePosition);
         barrier = new ReadBarrier(context);
-        snapshots = new SnapshotCoordinator(context, listener, deliverer, catchUp);
+        fullCopies = new FullCopyCoordinator(context, listener, deliverer, catchUp);
         retention = new LogRetention(context, storePosition);
         clusterIdGuard = new ClusterIdGuard(context);
         rollbackGuard = new RollbackGuard(context);

@@ -64,8 +64,8 @@ final class ProtocolCore implements HostedProtocol {
         components.rollbackGuard.onTick();
         components.failureDetector.onTick();
         components.outbox.onTick();
-        // The session must close in the same step that suspends delivery, because a snapshot skips local messages.
-        components.snapshots.onTick();
+        // The session must close in the same step that suspends delivery, because a full copy skips local messages.
+        components.fullCopies.onTick();
         components.diskConfirmation.onTick();
         components.primaryTracker.onTick();
         statusPublisher.publishChanges();

@@ -81,7 +81,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public void start(DeliveryPosition position, GroupListener listener) {
         transferPath.setReceiver(
-                (senderId, payload) -> listener.onDirectMessage(senderId, Channel.TRANSFER_CHUNKS, payload));
+                (senderId, payload) -> listener.onDirectMessage(senderId, Channel.FULL_COPY_CHUNKS, payload));
         coreThread.execute(() -> {
             checkState(core == null, "the group is already started");
             core = new ProtocolCore(
@@ -139,15 +139,15 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     }
 
     @Override
-    public void installSnapshot(DeliveryPosition position) {
-        coreThread.execute(() -> getComponents().snapshots.installSnapshot(position));
+    public void installFullCopy(DeliveryPosition position) {
+        coreThread.execute(() -> getComponents().fullCopies.installFullCopy(position));
     }
 
     @Override
     public void send(int memberId, Channel channel, byte[] payload) {
         Objects.checkIndex(memberId, Member.ID_LIMIT);
         checkPayloadSize(payload, MAX_DIRECT_MESSAGE_BYTES);
-        if (channel == Channel.TRANSFER_CHUNKS && transferPath.trySend(memberId, payload)) {
+        if (channel == Channel.FULL_COPY_CHUNKS && transferPath.trySend(memberId, payload)) {
             return;
         }
         coreThread.execute(() -> {

@@ -26,7 +26,7 @@ final class WaitingReasons {
             return "shutting down";
         }
         if (components.deliverer.isSuspended() || !context.replica().isMembershipKnown()) {
-            return "waiting for a snapshot, because no reachable log holds the entries after seqno "
+            return "waiting for a full copy, because no reachable log holds the entries after seqno "
                     + components.deliverer.getAppliedSeqno();
         }
         if (!peers.canElect(Peer::isInContact) && context.findSequencer() == null) {

@@ -27,7 +27,7 @@ public final class Replica {
     private Role role = Role.STARTING;
     private LogPosition committed = LogPosition.ZERO;
     private long lastEpoch;
-    /** Membership entries up to this seqno may be missing from the history, until a snapshot covers it. */
+    /** Membership entries up to this seqno may be missing from the history, until a full copy covers it. */
     private long unscannedSeqno;
 
     /** By origin id. */
@@ -191,7 +191,7 @@ public final class Replica {
 
     /**
      * Aligns the log with a store that holds {@code point} durably. A store can be ahead of its own log, after a
-     * snapshot or because a quorum of other members committed entries that were not yet durable here.
+     * full copy or because a quorum of other members committed entries that were not yet durable here.
      */
     public void alignWithStore(ResumePoint point) {
         LogPosition position = point.position();

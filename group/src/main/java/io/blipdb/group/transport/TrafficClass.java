@@ -4,6 +4,6 @@ package io.blipdb.group.transport;
 public enum TrafficClass {
     /** Small frames: heartbeats, votes, acknowledgements, barriers and locks. */
     CONTROL,
-    /** Frames that carry payloads: submissions, entries and snapshots. */
+    /** Frames that carry payloads: submissions, entries and full copies. */
     BULK
 }

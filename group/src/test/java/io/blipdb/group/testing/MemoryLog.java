@@ -64,7 +64,7 @@ public final class MemoryLog implements Log {
 
     @Override
     public void reset(long seqno, long epoch) {
-        throw new AssertionError("a log that retains everything needs no snapshot");
+        throw new AssertionError("a log that retains everything needs no full copy");
     }
 
     @Override

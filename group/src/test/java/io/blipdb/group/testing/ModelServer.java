@@ -64,8 +64,8 @@ final class ModelServer implements GroupListener {
     }
 
     @Override
-    public void onSnapshotNeeded(List<Integer> donorIds) {
-        throw new AssertionError("a member needs a snapshot");
+    public void onFullCopyNeeded(List<Integer> donorIds) {
+        throw new AssertionError("a member needs a full copy");
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class RecordingListener implements GroupListener {
     public void onPrimaryChanged(boolean primary) {}
 
     @Override
-    public void onSnapshotNeeded(List<Integer> donorIds) {}
+    public void onFullCopyNeeded(List<Integer> donorIds) {}
 
     @Override
     public void onDirectMessage(int senderId, Channel channel, byte[] payload) {}

@@ -61,8 +61,8 @@ final class LoopbackGroup implements Group {
     }
 
     @Override
-    public void installSnapshot(DeliveryPosition position) {
-        throw new IllegalStateException("A standalone group never asks for a snapshot");
+    public void installFullCopy(DeliveryPosition position) {
+        throw new IllegalStateException("A standalone group never asks for a full copy");
     }
 
     @Override

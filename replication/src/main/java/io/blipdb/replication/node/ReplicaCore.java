@@ -18,6 +18,8 @@ import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.PendingCommit;
 import io.blipdb.replication.commit.Validator;
+import io.blipdb.replication.fullcopy.FullCopyContext;
+import io.blipdb.replication.fullcopy.FullCopyService;
 import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOutbox;
@@ -29,8 +31,6 @@ import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.ReadBarrier;
 import io.blipdb.replication.transaction.MemoryBudget;
 import io.blipdb.replication.transaction.TransactionServices;
-import io.blipdb.replication.transfer.StateTransfer;
-import io.blipdb.replication.transfer.TransferContext;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.replication.verification.ReplicaVerifier;
 import io.blipdb.storage.Store;
@@ -67,7 +67,7 @@ public final class ReplicaCore {
     private final AppliedState appliedState;
     private final TransactionServices services;
     private final ReplicaVerifier verifier;
-    private final StateTransfer transfer;
+    private final FullCopyService fullCopies;
     private final ChannelService channels;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
@@ -128,7 +128,7 @@ public final class ReplicaCore {
         verifier = new ReplicaVerifier(group, appliedState, workers, ticker);
         channels = new ChannelService(
                 group, applier::getChannels, services.barrier()::awaitBarrier, appliedState::getClusterVersion, ticker);
-        transfer = new StateTransfer(new TransferContext(
+        fullCopies = new FullCopyService(new FullCopyContext(
                 group,
                 store,
                 options.transferDirectory(),
@@ -142,12 +142,13 @@ public final class ReplicaCore {
                 this::installCheckpoint));
         messenger = new GroupPeerMessenger(group, applier, Channel.SESSIONS);
         trafficMessenger = new GroupPeerMessenger(group, applier, Channel.TRAFFIC);
-        transactionManager = new ReplicaTransactionManager(messenger, services, store, group, applier, transfer, guard);
+        transactionManager =
+                new ReplicaTransactionManager(messenger, services, store, group, applier, fullCopies, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
                 new CoalescedTask(applyExecutor, () -> applier.onTick(events)),
                 new CoalescedTask(applyExecutor, verifier::onTick),
-                new CoalescedTask(transferExecutor, transfer::onTick));
+                new CoalescedTask(transferExecutor, fullCopies::onTick));
     }
 
     /** Joins the group at the store's position. */
@@ -177,7 +178,7 @@ public final class ReplicaCore {
             services.locks().onTick(appliedState);
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
-            services.resources().onTick(transfer.isReceiving());
+            services.resources().onTick(fullCopies.isReceiving());
             if (!appliedState.isPrimary()) {
                 services.committer().abandonBroadcastCommits();
             }
@@ -260,14 +261,14 @@ public final class ReplicaCore {
         }
 
         @Override
-        public void onSnapshotNeeded(List<Integer> donorIds) {
+        public void onFullCopyNeeded(List<Integer> donorIds) {
             applyExecutor.execute(() -> {
                 while (applier.hasQueuedBatches()) {
                     applier.applyQueuedBatches(this);
                 }
                 applier.startFlush()
                         .thenAccept(position ->
-                                transferExecutor.execute(() -> transfer.receiveSnapshot(donorIds, position)));
+                                transferExecutor.execute(() -> fullCopies.receiveFullCopy(donorIds, position)));
             });
         }
 
@@ -275,8 +276,8 @@ public final class ReplicaCore {
         public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
             switch (channel) {
                 case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleHeartbeat, senderId, payload);
-                case STATE_TRANSFER, TRANSFER_CHUNKS ->
-                    dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
+                case FULL_COPY, FULL_COPY_CHUNKS ->
+                    dispatchMessage(transferExecutor, fullCopies::handleMessage, senderId, payload);
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case RESOURCES ->

@@ -12,12 +12,12 @@ import io.blipdb.replication.ReplicationStatus;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.apply.Applier;
+import io.blipdb.replication.fullcopy.FullCopyProgress;
+import io.blipdb.replication.fullcopy.FullCopyService;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.transaction.ReplicatedTransaction;
 import io.blipdb.replication.transaction.TransactionServices;
-import io.blipdb.replication.transfer.StateTransfer;
-import io.blipdb.replication.transfer.TransferProgress;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.Store;
@@ -34,7 +34,7 @@ record ReplicaTransactionManager(
         Store store,
         Group group,
         Applier applier,
-        StateTransfer transfer,
+        FullCopyService fullCopies,
         FailureGuard guard)
         implements TransactionManager {
 
@@ -128,7 +128,7 @@ record ReplicaTransactionManager(
     @Override
     public ReplicationStatus getStatus() {
         Counters counters = services.counters();
-        TransferProgress progress = transfer.getProgress();
+        FullCopyProgress progress = fullCopies.getProgress();
         Map<String, Long> values = counters.toMap();
         values.put("snapshot_received_bytes", progress.receivedBytes());
         values.put("snapshot_total_bytes", progress.totalBytes());
@@ -168,8 +168,8 @@ record ReplicaTransactionManager(
         if (guard.isStopped()) {
             return ReplicationStatus.State.STOPPED;
         }
-        if (transfer.isReceiving()) {
-            return ReplicationStatus.State.RECEIVING_SNAPSHOT;
+        if (fullCopies.isReceiving()) {
+            return ReplicationStatus.State.RECEIVING_FULL_COPY;
         }
         if (services.appliedState().isPrimary()) {
             return ReplicationStatus.State.SYNCED;

@@ -27,7 +27,7 @@ public final class StandaloneReplica implements AutoCloseable {
 
     /** Takes ownership of {@code store}. */
     public static StandaloneReplica open(Store store, DeltaEvaluator evaluator) {
-        // Never created, since a single node transfers no state.
+        // Never created, since a single node takes no full copy.
         Path transferDirectory = Path.of(System.getProperty("java.io.tmpdir"), "blipdb-" + UUID.randomUUID());
         var options = new ReplicaOptions(transferDirectory, ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND);
         Consumer<Throwable> failureHandler = failure -> LOGGER.error("The standalone replica has stopped", failure);

@@ -93,7 +93,7 @@ public final class AppliedState implements AutoCloseable {
         }
     }
 
-    /** Takes over the caller's reference to {@code snapshot}. The window changes only with a state transfer. */
+    /** Takes over the caller's reference to {@code snapshot}. The window changes only with a full copy. */
     public void publishSnapshot(SharedSnapshot snapshot, ConflictWindow currentWindow, CompletionBatch completions) {
         SharedSnapshot previous = latest;
         synchronized (this) {

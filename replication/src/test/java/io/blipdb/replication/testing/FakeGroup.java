@@ -48,7 +48,7 @@ public final class FakeGroup implements Group {
     private boolean primary = true;
     private boolean delivering = true;
     private boolean hiddenFromJoiners;
-    private boolean awaitingSnapshot;
+    private boolean awaitingFullCopy;
     private int rejectedBroadcastCount;
     private int pinCount;
     private int barrierCount;
@@ -105,7 +105,7 @@ public final class FakeGroup implements Group {
         this.listener = listener;
         shared.members.put(memberId, this);
         listener.onPrimaryChanged(true);
-        installSnapshot(position);
+        installFullCopy(position);
     }
 
     @Override
@@ -142,9 +142,9 @@ public final class FakeGroup implements Group {
     }
 
     @Override
-    public void installSnapshot(DeliveryPosition position) {
+    public void installFullCopy(DeliveryPosition position) {
         deliveredSeqno = position.seqno();
-        awaitingSnapshot = false;
+        awaitingFullCopy = false;
         network.execute(this::deliverEntries);
     }
 
@@ -196,10 +196,10 @@ public final class FakeGroup implements Group {
     }
 
     private void deliverEntries() {
-        while (delivering && !awaitingSnapshot && deliveredSeqno < shared.log.size()) {
+        while (delivering && !awaitingFullCopy && deliveredSeqno < shared.log.size()) {
             if (deliveredSeqno + 1 < shared.firstRetainedSeqno) {
-                awaitingSnapshot = true;
-                listener.onSnapshotNeeded(shared.members.keySet().stream()
+                awaitingFullCopy = true;
+                listener.onFullCopyNeeded(shared.members.keySet().stream()
                         .filter(id -> id != memberId && !shared.members.get(id).hiddenFromJoiners)
                         .toList());
                 return;

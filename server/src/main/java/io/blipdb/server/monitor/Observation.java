@@ -57,7 +57,7 @@ public record Observation(
             return "shutting down";
         }
         return switch (replication.state()) {
-            case RECEIVING_SNAPSHOT ->
+            case RECEIVING_FULL_COPY ->
                 "receiving a full copy: %d of %d MiB"
                         .formatted(
                                 getCounter("snapshot_received_bytes") >> 20, getCounter("snapshot_total_bytes") >> 20);

@@ -143,7 +143,7 @@ final class RoutedSimulation implements AutoCloseable {
         checkState(response.join().errorNumber() == 0, "%s got %s", description, response.join());
     }
 
-    /** A short log and a short eviction timeout make snapshot transfers common. */
+    /** A short log and a short eviction timeout make full copies common. */
     private ClusterProfile drawProfile() {
         long latencyNanos = scheduler.drawNanos(0.1, 3);
         return new ClusterProfile(

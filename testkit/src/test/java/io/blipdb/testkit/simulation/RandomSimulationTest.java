@@ -26,7 +26,7 @@ class RandomSimulationTest {
                         "log opened as DAMAGED",
                         "log opened as RESTORED_COPY",
                         "stopped in the middle of a write",
-                        "snapshot installed",
+                        "full copy installed",
                         "joint membership appended",
                         "reconfiguration in force",
                         "configuration files stay stale",

@@ -77,7 +77,7 @@ class SimulatedFlowControlTest {
                     .isLessThan(test.getStatus().appliedSeqno() - 100);
             endStall.run();
             test.verifyRecovery();
-            assertThat(test.trace.getCounts()).doesNotContain("snapshot needed");
+            assertThat(test.trace.getCounts()).doesNotContain("full copy needed");
         }
     }
 

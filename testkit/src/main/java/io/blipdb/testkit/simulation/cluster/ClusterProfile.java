@@ -47,7 +47,7 @@ public record ClusterProfile(
                 false);
     }
 
-    /** Draws a profile whose limits are small enough that a few seconds reach evictions and snapshots. */
+    /** Draws a profile whose limits are small enough that a few seconds reach evictions and full copies. */
     public static ClusterProfile drawRandom(Scheduler scheduler) {
         int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 8, 9));
         boolean weighted = scheduler.drawChance(0.3);

@@ -65,8 +65,8 @@ public class ForwardingGroup implements Group {
     }
 
     @Override
-    public void installSnapshot(DeliveryPosition position) {
-        delegate.installSnapshot(position);
+    public void installFullCopy(DeliveryPosition position) {
+        delegate.installFullCopy(position);
     }
 
     @Override

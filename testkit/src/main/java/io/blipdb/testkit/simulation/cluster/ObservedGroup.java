@@ -75,14 +75,14 @@ final class ObservedGroup extends ForwardingGroup {
     }
 
     @Override
-    public void installSnapshot(DeliveryPosition position) {
+    public void installFullCopy(DeliveryPosition position) {
         context.trace()
                 .recordEvent(
-                        position.seqno() > deliveredSeqno ? "snapshot installed" : "snapshot transfer failed",
+                        position.seqno() > deliveredSeqno ? "full copy installed" : "full copy failed",
                         node,
                         position.seqno());
         deliveredSeqno = position.seqno();
-        super.installSnapshot(position);
+        super.installFullCopy(position);
     }
 
     private void checkBatch(DeliveryBatch batch) {
@@ -173,9 +173,9 @@ final class ObservedGroup extends ForwardingGroup {
         }
 
         @Override
-        public void onSnapshotNeeded(List<Integer> donorIds) {
-            context.trace().recordEvent("snapshot needed", node, donorIds);
-            listener.onSnapshotNeeded(donorIds);
+        public void onFullCopyNeeded(List<Integer> donorIds) {
+            context.trace().recordEvent("full copy needed", node, donorIds);
+            listener.onFullCopyNeeded(donorIds);
         }
 
         @Override

@@ -4,7 +4,7 @@ import static io.blipdb.testkit.simulation.invariant.InvariantViolation.checkInv
 
 import java.util.List;
 
-/** All nodes commit the same transactions with the same results, whatever restarts and snapshots they went through. */
+/** All nodes commit the same transactions with the same results, whatever restarts and full copies they went through. */
 public final class IdenticalVerdicts {
     private IdenticalVerdicts() {}
 

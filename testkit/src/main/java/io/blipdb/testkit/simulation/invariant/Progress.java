@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** Once a quorum of intact disks is connected again, the cluster resumes by itself. */
 public final class Progress {
-    /** Allows for a snapshot transfer that times out on a stopped donor before it tries another one. */
+    /** Allows for a full copy that times out on a stopped donor before it tries another one. */
     private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class StateTransferTest extends ClusterFixture {
+class FullCopyTest extends ClusterFixture {
     private static final int JOINER = 2;
     private static final int DATA_BYTES = 4 << 20;
 
@@ -32,7 +32,7 @@ class StateTransferTest extends ClusterFixture {
     void joinerReceivesAFullCopyWithinTheRateLimit() {
         cluster.restartNode(JOINER);
         waitForHalfOfTheData();
-        assertThat(cluster.getNode(JOINER).getStatus().state()).isEqualTo(ReplicationStatus.State.RECEIVING_SNAPSHOT);
+        assertThat(cluster.getNode(JOINER).getStatus().state()).isEqualTo(ReplicationStatus.State.RECEIVING_FULL_COPY);
         assertThat(cluster.getNode(0).getGroup().getPinCount()).isEqualTo(1);
         insertRows(2);
 

@@ -13,8 +13,8 @@ import io.blipdb.group.state.Peer;
 import java.util.Comparator;
 import java.util.List;
 
-/** Asks the consumer for a snapshot when the logs cannot supply the next entry, and resumes from the result. */
-public final class SnapshotCoordinator {
+/** Asks the consumer for a full copy when the logs cannot supply the next entry, and resumes from the result. */
+public final class FullCopyCoordinator {
     private static final Comparator<Peer> DONOR_ORDER = Comparator.<Peer, Boolean>comparing(
                     peer -> peer.getStatus().sessionId() == Session.NONE)
             .thenComparing(peer -> peer.getStatus().role() == Role.SEQUENCER)
@@ -26,7 +26,7 @@ public final class SnapshotCoordinator {
     private final CatchUp catchUp;
     private final IntervalTimer retryTimer;
 
-    public SnapshotCoordinator(NodeContext context, GroupListener listener, Deliverer deliverer, CatchUp catchUp) {
+    public FullCopyCoordinator(NodeContext context, GroupListener listener, Deliverer deliverer, CatchUp catchUp) {
         this.context = context;
         this.listener = listener;
         this.deliverer = deliverer;
@@ -48,16 +48,16 @@ public final class SnapshotCoordinator {
                 .toList();
         if (!donorIds.isEmpty() && retryTimer.tryAcquire()) {
             deliverer.suspend();
-            listener.onSnapshotNeeded(donorIds);
+            listener.onFullCopyNeeded(donorIds);
         }
     }
 
-    public void installSnapshot(DeliveryPosition position) {
-        checkState(deliverer.isSuspended(), "installSnapshot at seqno %s without onSnapshotNeeded", position.seqno());
+    public void installFullCopy(DeliveryPosition position) {
+        checkState(deliverer.isSuspended(), "installFullCopy at seqno %s without onFullCopyNeeded", position.seqno());
         context.replica()
                 .alignWithStore(ResumePoint.decode(position, context.config().members()));
         deliverer.resumeAfter(position);
-        catchUp.onSnapshotInstalled();
+        catchUp.onFullCopyInstalled();
         retryTimer.restart();
     }
 }

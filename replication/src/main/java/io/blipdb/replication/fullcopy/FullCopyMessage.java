@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,24 +9,24 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 
-/** The state transfer protocol and its encoding. The joiner pulls, and repeats any request that is not answered. */
-sealed interface TransferMessage
+/** The protocol of full copies and its encoding. The joiner pulls, and repeats any request that is not answered. */
+sealed interface FullCopyMessage
         permits Manifest,
-                TransferMessage.ManifestRequest,
-                TransferMessage.ChunkRequest,
-                TransferMessage.Chunk,
-                TransferMessage.Finished,
-                TransferMessage.UnknownCheckpoint,
-                TransferMessage.Refusal {
+                FullCopyMessage.ManifestRequest,
+                FullCopyMessage.ChunkRequest,
+                FullCopyMessage.Chunk,
+                FullCopyMessage.Finished,
+                FullCopyMessage.UnknownCheckpoint,
+                FullCopyMessage.Refusal {
     int FORMAT_VERSION = 1;
     int CHUNK_BYTES = 256 << 10;
 
-    record ManifestRequest() implements TransferMessage {}
+    record ManifestRequest() implements FullCopyMessage {}
 
     /** Asks for CHUNK_BYTES at {@code offset}, or for the rest of the file. */
-    record ChunkRequest(long checkpointId, int fileIndex, long offset) implements TransferMessage {}
+    record ChunkRequest(long checkpointId, int fileIndex, long offset) implements FullCopyMessage {}
 
-    record Chunk(ChunkRequest request, long checksum, byte[] bytes) implements TransferMessage {
+    record Chunk(ChunkRequest request, long checksum, byte[] bytes) implements FullCopyMessage {
         static Chunk create(ChunkRequest request, byte[] bytes) {
             return new Chunk(request, Keys.hashKey(bytes), bytes);
         }
@@ -37,17 +37,17 @@ sealed interface TransferMessage
     }
 
     /** The joiner has no further use for the checkpoint. */
-    record Finished(long checkpointId) implements TransferMessage {}
+    record Finished(long checkpointId) implements FullCopyMessage {}
 
     /** The donor has restarted or ended the session. It may offer a new checkpoint. */
-    record UnknownCheckpoint(long checkpointId) implements TransferMessage {}
+    record UnknownCheckpoint(long checkpointId) implements FullCopyMessage {}
 
     /** The donor offers no checkpoint. */
-    record Refusal(String reason) implements TransferMessage {}
+    record Refusal(String reason) implements FullCopyMessage {}
 
     default void sendTo(Group group, int memberId) {
         boolean isChunkTraffic = this instanceof ChunkRequest || this instanceof Chunk;
-        group.send(memberId, isChunkTraffic ? Channel.TRANSFER_CHUNKS : Channel.STATE_TRANSFER, encode());
+        group.send(memberId, isChunkTraffic ? Channel.FULL_COPY_CHUNKS : Channel.FULL_COPY, encode());
     }
 
     default byte[] encode() {
@@ -77,9 +77,9 @@ sealed interface TransferMessage
         return writer.toByteArray();
     }
 
-    static TransferMessage decode(byte[] payload) {
+    static FullCopyMessage decode(byte[] payload) {
         var reader = new BinaryReader(payload);
-        reader.requireVersion("state transfer message", FORMAT_VERSION);
+        reader.requireVersion("full copy message", FORMAT_VERSION);
         int type = reader.readByte();
         return switch (type) {
             case 'm' -> new ManifestRequest();
@@ -94,7 +94,7 @@ sealed interface TransferMessage
             case 'F' -> new Finished(reader.readLong());
             case 'U' -> new UnknownCheckpoint(reader.readLong());
             case 'R' -> new Refusal(new String(reader.readArray(), UTF_8));
-            default -> throw new IllegalArgumentException("Unknown state transfer message type " + type);
+            default -> throw new IllegalArgumentException("Unknown full copy message type " + type);
         };
     }
 

@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import com.google.common.collect.Sets;
 import io.blipdb.storage.Directories;
@@ -30,7 +30,7 @@ final class IncomingCheckpoint {
     private final Manifest manifest;
     private final Path partialDirectory;
     private final Path completeDirectory;
-    private final TransferContext context;
+    private final FullCopyContext context;
 
     private final AtomicInteger unwrittenBytes = new AtomicInteger();
 
@@ -40,7 +40,7 @@ final class IncomingCheckpoint {
     /** The chain of file completions, which runs beside the writes. */
     private CompletableFuture<?> syncCompletion = CompletableFuture.completedFuture(true);
 
-    IncomingCheckpoint(TransferContext context, Path directory, Manifest manifest) {
+    IncomingCheckpoint(FullCopyContext context, Path directory, Manifest manifest) {
         this.manifest = manifest;
         this.partialDirectory = directory.resolve("partial");
         this.completeDirectory = directory.resolve(COMPLETE_DIRECTORY_NAME);
@@ -64,7 +64,7 @@ final class IncomingCheckpoint {
     /** Returns the manifest of an interrupted transfer in {@code directory}. */
     static Optional<Manifest> readManifest(Path directory) {
         try {
-            TransferMessage stored = TransferMessage.decode(Files.readAllBytes(directory.resolve(MANIFEST_FILE_NAME)));
+            FullCopyMessage stored = FullCopyMessage.decode(Files.readAllBytes(directory.resolve(MANIFEST_FILE_NAME)));
             return stored instanceof Manifest manifest ? Optional.of(manifest) : Optional.empty();
         } catch (IOException | IllegalArgumentException | BufferUnderflowException absentOrTorn) {
             return Optional.empty();
@@ -103,7 +103,7 @@ final class IncomingCheckpoint {
     }
 
     /** Takes the chunks of each file in order. */
-    void appendChunk(TransferMessage.Chunk chunk) {
+    void appendChunk(FullCopyMessage.Chunk chunk) {
         Manifest.FileEntry file = manifest.files().get(chunk.request().fileIndex());
         Path partial = partialDirectory.resolve(file.name());
         unwrittenBytes.addAndGet(chunk.bytes().length);

@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +23,7 @@ final class DonorSession implements AutoCloseable {
     /** A joiner that restarts within this time resumes its transfer. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-    private final TransferContext context;
+    private final FullCopyContext context;
     private final int joinerId;
     private final long checkpointId;
     private final Path directory;
@@ -34,7 +34,7 @@ final class DonorSession implements AutoCloseable {
     private long checkpointSeqno;
     private long joinerAppliedSeqno;
 
-    DonorSession(TransferContext context, int joinerId, Path parentDirectory) {
+    DonorSession(FullCopyContext context, int joinerId, Path parentDirectory) {
         this.context = context;
         this.joinerId = joinerId;
         this.checkpointId = context.uniqueIds().getAsLong();
@@ -74,10 +74,10 @@ final class DonorSession implements AutoCloseable {
         return manifest != null && requestedId == checkpointId;
     }
 
-    void sendChunk(TransferMessage.ChunkRequest request) {
+    void sendChunk(FullCopyMessage.ChunkRequest request) {
         lastActivityNanos = context.ticker().read();
         byte[] bytes = Directories.executeUnchecked(() -> readChunk(request));
-        TransferMessage.Chunk.create(request, bytes).sendTo(context.group(), joinerId);
+        FullCopyMessage.Chunk.create(request, bytes).sendTo(context.group(), joinerId);
         context.counters().add(Counter.SNAPSHOT_BYTES_SENT, bytes.length);
     }
 
@@ -118,7 +118,7 @@ final class DonorSession implements AutoCloseable {
         finishCheckpoint(checkpointId);
     }
 
-    private byte[] readChunk(TransferMessage.ChunkRequest request) throws IOException {
+    private byte[] readChunk(FullCopyMessage.ChunkRequest request) throws IOException {
         Manifest.FileEntry file = requireNonNull(manifest).files().get(request.fileIndex());
         byte[] bytes = new byte[file.getChunkBytes(request.offset())];
         try (InputStream input = Files.newInputStream(directory.resolve(file.name()))) {

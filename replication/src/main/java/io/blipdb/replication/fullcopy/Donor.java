@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,20 +16,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves checkpoints to joiners. A failure ends only the joiner's session, and the joiner tries another donor. */
-final class SnapshotDonor {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDonor.class);
+final class Donor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Donor.class);
 
     /**
      * The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk.
      */
     private static final long MIN_FREE_BYTES = 1L << 30;
 
-    private final TransferContext context;
+    private final FullCopyContext context;
     private final Path directory;
     private final Supplier<FileStore> volume;
     private final Map<Integer, DonorSession> sessions = new TreeMap<>();
 
-    SnapshotDonor(TransferContext context) {
+    Donor(FullCopyContext context) {
         this.context = context;
         this.directory = context.directory().resolve("outgoing");
         this.volume = Suppliers.memoize(
@@ -45,7 +45,7 @@ final class SnapshotDonor {
         }
         closeSession(joinerId);
         if (isDiskNearlyFull()) {
-            new TransferMessage.Refusal("its disk is nearly full").sendTo(context.group(), joinerId);
+            new FullCopyMessage.Refusal("its disk is nearly full").sendTo(context.group(), joinerId);
             return;
         }
         var session = new DonorSession(context, joinerId, directory);
@@ -55,12 +55,12 @@ final class SnapshotDonor {
                 .thenRunAsync(() -> executeInSession(joinerId, _ -> session.createCheckpoint()), context.executor());
     }
 
-    void handleChunkRequest(int joinerId, TransferMessage.ChunkRequest request) {
+    void handleChunkRequest(int joinerId, FullCopyMessage.ChunkRequest request) {
         DonorSession session = sessions.get(joinerId);
         if (session != null && session.hasCheckpoint(request.checkpointId())) {
             executeInSession(joinerId, _ -> session.sendChunk(request));
         } else {
-            new TransferMessage.UnknownCheckpoint(request.checkpointId()).sendTo(context.group(), joinerId);
+            new FullCopyMessage.UnknownCheckpoint(request.checkpointId()).sendTo(context.group(), joinerId);
         }
     }
 

@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import com.google.common.base.Ticker;
 import io.blipdb.group.DeliveryPosition;
@@ -15,14 +15,14 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * What state transfer needs from its node.
+ * What full copies need from their node.
  *
  * @param directory holds checkpoints in transit; on the store's file system, so that links and renames work
- * @param executor the serial executor on which all of state transfer runs; it may block on the disk
+ * @param executor the serial executor on which all work of full copies runs; it may block on the disk
  * @param flushRequester makes everything applied so far durable
  * @param installer installs a checkpoint directory, and returns the store's new position
  */
-public record TransferContext(
+public record FullCopyContext(
         Group group,
         Store store,
         Path directory,

@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The files of one checkpoint, whose {@code checkpointId} is unique. */
-record Manifest(long checkpointId, int donorId, long seqno, List<FileEntry> files) implements TransferMessage {
+record Manifest(long checkpointId, int donorId, long seqno, List<FileEntry> files) implements FullCopyMessage {
     /** Equal entries name equal contents, also across checkpoints, so a received file can be reused. */
     record FileEntry(String name, long sizeBytes, long fingerprint) {
         FileEntry {

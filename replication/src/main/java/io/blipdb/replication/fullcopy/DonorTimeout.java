@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.group.GroupStatus.MemberStatus;

@@ -1,7 +1,7 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
-import io.blipdb.replication.transfer.TransferMessage.Chunk;
-import io.blipdb.replication.transfer.TransferMessage.ChunkRequest;
+import io.blipdb.replication.fullcopy.FullCopyMessage.Chunk;
+import io.blipdb.replication.fullcopy.FullCopyMessage.ChunkRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +21,7 @@ final class ChunkDownloader {
     /** The unused time that the rate limit carries over, which must exceed the tick interval. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final TransferContext context;
+    private final FullCopyContext context;
     private final Manifest manifest;
     private final IncomingCheckpoint checkpoint;
     private final Queue<Integer> unrequestedFileIndexes = new ArrayDeque<>();
@@ -32,7 +32,7 @@ final class ChunkDownloader {
     private long lastActivityNanos;
     private long receivedBytes;
 
-    ChunkDownloader(TransferContext context, Manifest manifest, IncomingCheckpoint checkpoint) {
+    ChunkDownloader(FullCopyContext context, Manifest manifest, IncomingCheckpoint checkpoint) {
         this.context = context;
         this.manifest = manifest;
         this.checkpoint = checkpoint;
@@ -56,8 +56,8 @@ final class ChunkDownloader {
         return checkpoint;
     }
 
-    TransferProgress getProgress() {
-        return new TransferProgress(receivedBytes, manifest.getTotalBytes());
+    FullCopyProgress getProgress() {
+        return new FullCopyProgress(receivedBytes, manifest.getTotalBytes());
     }
 
     boolean isComplete() {
@@ -103,7 +103,7 @@ final class ChunkDownloader {
 
     private ChunkRequest takeNextRequest() {
         var request = new ChunkRequest(manifest.checkpointId(), unrequestedFileIndexes.element(), nextOffset);
-        nextOffset += TransferMessage.CHUNK_BYTES;
+        nextOffset += FullCopyMessage.CHUNK_BYTES;
         if (nextOffset >= getFileBytes(request)) {
             unrequestedFileIndexes.remove();
             nextOffset = 0;

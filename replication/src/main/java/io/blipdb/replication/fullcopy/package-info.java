@@ -1,2 +1,2 @@
 /** Full copies of the store between nodes, for a node that no log reaches back to. */
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;

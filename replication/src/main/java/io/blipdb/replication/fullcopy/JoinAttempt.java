@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.storage.Directories;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** One attempt to fetch a checkpoint from one donor and install it. */
 final class JoinAttempt {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(FullCopyService.class);
     private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The donor no longer has the checkpoint, but may offer one with mostly the same files. */
@@ -28,7 +28,7 @@ final class JoinAttempt {
         }
     }
 
-    private final TransferContext context;
+    private final FullCopyContext context;
     private final int donorId;
     private final long localSeqno;
     private final Path directory;
@@ -43,7 +43,7 @@ final class JoinAttempt {
     private long lastProgressNanos;
     private long lastMessageNanos;
 
-    JoinAttempt(TransferContext context, int donorId, long localSeqno, Path directory, long resumableBytes) {
+    JoinAttempt(FullCopyContext context, int donorId, long localSeqno, Path directory, long resumableBytes) {
         this.context = context;
         this.donorId = donorId;
         this.localSeqno = localSeqno;
@@ -70,8 +70,8 @@ final class JoinAttempt {
                 .whenCompleteAsync((_, _) -> Directories.deleteRecursively(directory), context.executor());
     }
 
-    TransferProgress getProgress() {
-        return downloader == null ? TransferProgress.NONE : downloader.getProgress();
+    FullCopyProgress getProgress() {
+        return downloader == null ? FullCopyProgress.NONE : downloader.getProgress();
     }
 
     boolean hasLocalWriteFailed() {
@@ -83,7 +83,7 @@ final class JoinAttempt {
     }
 
     /** Handles a message of the donor, or with null only the passage of time. */
-    void advanceDownload(@Nullable TransferMessage message) {
+    void advanceDownload(@Nullable FullCopyMessage message) {
         if (download.isDone()) {
             if (download.state() == Future.State.SUCCESS && isRepeatDue()) {
                 // A slow installation could outlast the donor's idle timeout, which releases its pinned log.
@@ -103,16 +103,16 @@ final class JoinAttempt {
         }
     }
 
-    private boolean acceptMessage(@Nullable TransferMessage message) throws IOException {
-        if (message instanceof TransferMessage.Refusal(String reason)) {
+    private boolean acceptMessage(@Nullable FullCopyMessage message) throws IOException {
+        if (message instanceof FullCopyMessage.Refusal(String reason)) {
             throw new IOException(reason);
         }
         if (downloader != null) {
-            if (message instanceof TransferMessage.UnknownCheckpoint(long checkpointId)
+            if (message instanceof FullCopyMessage.UnknownCheckpoint(long checkpointId)
                     && checkpointId == downloader.getManifest().checkpointId()) {
                 throw new CheckpointLostException();
             }
-            return message instanceof TransferMessage.Chunk chunk && downloader.acceptChunk(chunk);
+            return message instanceof FullCopyMessage.Chunk chunk && downloader.acceptChunk(chunk);
         }
         if (!(message instanceof Manifest manifest)) {
             return false;
@@ -157,11 +157,11 @@ final class JoinAttempt {
 
     private void requestManifest() {
         lastMessageNanos = context.ticker().read();
-        new TransferMessage.ManifestRequest().sendTo(context.group(), donorId);
+        new FullCopyMessage.ManifestRequest().sendTo(context.group(), donorId);
     }
 
     private void sendFinished(Manifest manifest) {
         lastMessageNanos = context.ticker().read();
-        new TransferMessage.Finished(manifest.checkpointId()).sendTo(context.group(), donorId);
+        new FullCopyMessage.Finished(manifest.checkpointId()).sendTo(context.group(), donorId);
     }
 }

@@ -1,4 +1,4 @@
-package io.blipdb.replication.transfer;
+package io.blipdb.replication.fullcopy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Both roles of one node in snapshot transfers. Except for the getters, it runs on the context's executor. */
-public final class StateTransfer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+/** Both roles of one node in full copies. Except for the getters, it runs on the context's executor. */
+public final class FullCopyService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FullCopyService.class);
 
     /** Keeps a persistent fault, such as a full disk, from restarting transfers in a tight loop. */
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record Retry(DeliveryPosition position, long failureNanos) {}
 
-    private final TransferContext context;
-    private final SnapshotDonor donor;
+    private final FullCopyContext context;
+    private final Donor donor;
     private final Path incomingDirectory;
     private final Stopwatch donorWait;
 
@@ -41,11 +41,11 @@ public final class StateTransfer {
     private long lastInterruptionBytes;
     private boolean incomingFilesPossible = true;
     private volatile @Nullable JoinAttempt attempt;
-    private volatile TransferProgress progress = TransferProgress.NONE;
+    private volatile FullCopyProgress progress = FullCopyProgress.NONE;
 
-    public StateTransfer(TransferContext context) {
+    public FullCopyService(FullCopyContext context) {
         this.context = context;
-        this.donor = new SnapshotDonor(context);
+        this.donor = new Donor(context);
         this.donorWait = Stopwatch.createUnstarted(context.ticker());
         this.incomingDirectory = context.directory().resolve("incoming");
     }
@@ -54,12 +54,12 @@ public final class StateTransfer {
         return attempt != null;
     }
 
-    public TransferProgress getProgress() {
+    public FullCopyProgress getProgress() {
         return progress;
     }
 
     /** Replaces the store, which is durable at {@code position}, and then lets the group resume delivery. */
-    public void receiveSnapshot(List<Integer> donorIds, DeliveryPosition position) {
+    public void receiveFullCopy(List<Integer> donorIds, DeliveryPosition position) {
         if (failedDonorIds.containsAll(donorIds)) {
             failedDonorIds.removeAll(donorIds);
         }
@@ -79,16 +79,16 @@ public final class StateTransfer {
     }
 
     public void handleMessage(int senderId, byte[] payload) {
-        TransferMessage message = TransferMessage.decode(payload);
+        FullCopyMessage message = FullCopyMessage.decode(payload);
         switch (message) {
-            case TransferMessage.ManifestRequest _ -> donor.handleManifestRequest(senderId);
-            case TransferMessage.ChunkRequest request -> donor.handleChunkRequest(senderId, request);
-            case TransferMessage.Finished(long checkpointId) ->
+            case FullCopyMessage.ManifestRequest _ -> donor.handleManifestRequest(senderId);
+            case FullCopyMessage.ChunkRequest request -> donor.handleChunkRequest(senderId, request);
+            case FullCopyMessage.Finished(long checkpointId) ->
                 donor.executeInSession(senderId, session -> session.finishCheckpoint(checkpointId));
             case Manifest _,
-                    TransferMessage.Chunk _,
-                    TransferMessage.UnknownCheckpoint _,
-                    TransferMessage.Refusal _ -> {
+                    FullCopyMessage.Chunk _,
+                    FullCopyMessage.UnknownCheckpoint _,
+                    FullCopyMessage.Refusal _ -> {
                 JoinAttempt current = attempt;
                 if (current != null && current.getDonorId() == senderId) {
                     advanceAttempt(message);
@@ -109,7 +109,7 @@ public final class StateTransfer {
             Directories.deleteRecursively(incomingDirectory);
         }
         if (retry != null && context.ticker().read() - retry.failureNanos() > RETRY_DELAY_NANOS) {
-            context.group().installSnapshot(retry.position());
+            context.group().installFullCopy(retry.position());
             retry = null;
         }
     }
@@ -154,7 +154,7 @@ public final class StateTransfer {
                         context.executor());
     }
 
-    private void advanceAttempt(@Nullable TransferMessage message) {
+    private void advanceAttempt(@Nullable FullCopyMessage message) {
         JoinAttempt current = attempt;
         if (current != null) {
             current.advanceDownload(message);
@@ -184,6 +184,6 @@ public final class StateTransfer {
         failedDonorIds.clear();
         lastInterruptionBytes = 0;
         context.counters().increment(Counter.SNAPSHOTS_RECEIVED);
-        context.group().installSnapshot(installed);
+        context.group().installFullCopy(installed);
     }
 }
