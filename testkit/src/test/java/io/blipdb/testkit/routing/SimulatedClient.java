@@ -65,10 +65,6 @@ final class SimulatedClient implements ClientLink {
         router.getThread().execute(() -> session = router.getCore().acceptClient(this));
     }
 
-    boolean isClosed() {
-        return isClosed;
-    }
-
     /** A statement to prepare must have neither parameters nor columns. */
     void sendCommand(int command, byte[] argument, Consumer<Response> handler) {
         responseHandler = handler;

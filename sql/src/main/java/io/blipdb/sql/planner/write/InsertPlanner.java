@@ -92,10 +92,6 @@ final class InsertPlanner {
         return createStatement(source, columns, new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate())));
     }
 
-    Table getTable() {
-        return table;
-    }
-
     /** Gives {@code scope} the first chance to bind each node of later assignments. */
     void extendScope(Scope scope) {
         planner.setScopeExtension(scope);

@@ -16,11 +16,6 @@ public record ValueBlock(long start, long end) {
         return end - start;
     }
 
-    /** Returns whether no block can follow this one. */
-    boolean isLast() {
-        return end == UnsignedLongs.MAX_VALUE;
-    }
-
     /** Returns the values of this block that are at least {@code minimum}. */
     public ValueBlock skipTo(long minimum) {
         return new ValueBlock(UnsignedLongs.min(UnsignedLongs.max(start, minimum), end), end);
