@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts conflicts and waits by key, and decides which keys are worth an explicit lock. Thread-safe. */
 public final class ContentionTracker {
@@ -37,7 +38,10 @@ public final class ContentionTracker {
 
     private final Map<RowKey, Long> contendedSinceNanosByKey = new ConcurrentHashMap<>();
     private final Cache<RowKey, Boolean> observedCounters;
-    private final Cache<RowKey, Boolean> hotCounters;
+
+    /** Caffeine rounds access times by up to 1 s, so its expiry only removes entries that are already cold. */
+    private final Cache<RowKey, AtomicLong> lastUseNanosByHotCounter;
+
     private final Ticker ticker;
 
     /** A decaying maximum of the keys that were refused to one SKIP LOCKED request. */
@@ -45,11 +49,11 @@ public final class ContentionTracker {
 
     public ContentionTracker(Ticker ticker) {
         this.ticker = ticker;
-        this.hotCounters = Caffeine.newBuilder()
+        this.lastUseNanosByHotCounter = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(MAX_KEY_COUNT)
                 .ticker(ticker::read)
-                .expireAfterAccess(Duration.ofNanos(CONTENDED_NANOS))
+                .expireAfterAccess(Duration.ofNanos(2 * CONTENDED_NANOS))
                 .build();
         this.observedCounters = Caffeine.newBuilder()
                 .executor(Runnable::run)
@@ -90,10 +94,19 @@ public final class ContentionTracker {
     /** Returns whether transactions have queued for the counter {@code key}, and have used it without a pause since. */
     public boolean isHotCounter(byte[] key) {
         var rowKey = new RowKey(key);
-        if (isContended(rowKey)) {
-            hotCounters.put(rowKey, true);
+        boolean isContended = isContended(rowKey);
+        AtomicLong lastUseNanos = isContended
+                ? lastUseNanosByHotCounter.get(rowKey, _ -> new AtomicLong(ticker.read()))
+                : lastUseNanosByHotCounter.getIfPresent(rowKey);
+        if (lastUseNanos == null) {
+            return false;
         }
-        return hotCounters.getIfPresent(rowKey) != null;
+        long nowNanos = ticker.read();
+        boolean isHot = isContended || nowNanos - lastUseNanos.get() < CONTENDED_NANOS;
+        if (isHot) {
+            lastUseNanos.set(nowNanos);
+        }
+        return isHot;
     }
 
     public void recordDeniedCount(int deniedCount) {
