@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -506,6 +507,35 @@ class RowLockTest extends ClusterFixture {
 
         cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
         assertThat(waiter).isNotDone();
+    }
+
+    @Test
+    void heartbeatThatArrivesOutOfOrderRevokesNothing() {
+        Transaction first = executeOn(0, incrementRow(2));
+        List<byte[]> earlyMessages = new ArrayList<>();
+        cluster.setMessageFault(message -> {
+            earlyMessages.add(message);
+            return List.of(message);
+        });
+        cluster.advanceTime(Duration.ofMillis(500));
+        cluster.setMessageFault(List::of);
+        assertCommits(first);
+        Transaction holder = executeOn(1, incrementRow(1));
+        CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.advanceTime(Duration.ofMillis(500));
+
+        // A heartbeat is format 2 and a seqno, which takes one byte here.
+        Predicate<byte[]> isHeartbeat = message -> message.length == 2 && message[0] == 2;
+        byte[] oldHeartbeat = earlyMessages.reversed().stream()
+                .filter(isHeartbeat)
+                .findFirst()
+                .orElseThrow();
+        cluster.setMessageFault(
+                message -> isHeartbeat.test(message) ? List.of(message, oldHeartbeat) : List.of(message));
+        cluster.advanceTime(Duration.ofMillis(50));
+
+        assertThat(waiter).isNotDone();
+        assertCommits(holder);
     }
 
     @Test

@@ -67,6 +67,11 @@ final class HolderMonitor {
         var reader = new BinaryReader(payload);
         if (reader.readByte() == FORMAT_VERSION) {
             var progress = new Progress(nowNanos, reader.readVarint());
+            Heartbeat latest = heartbeats.get(senderId);
+            if (latest != null && progress.seqno() < latest.progress().seqno()) {
+                // A relay has overtaken it. It would show a lag that its sender does not have.
+                return;
+            }
             heartbeats.put(senderId, new Heartbeat(progress, overdueSeqno, moveTimer.getLogTimeNanos()));
             peerProgress.add(progress);
             while (nowNanos - peerProgress.element().timeNanos() >= TIMEOUT_NANOS / 2) {
