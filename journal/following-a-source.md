@@ -63,3 +63,6 @@ certificate, and limited a transaction only by its size in the log, at 1/64 of t
 | The host name | The library's `VERIFY_IDENTITY` | Rejected. It checks the name of the socket's address, which for an IP address comes from reverse DNS. The handshake checks `SOURCE_HOST` instead. |
 | Memory | Check each event's header | Rejected. The library copies an event above 16 MiB into the heap before it shows the header, and a row of 1 byte in the log takes about 100 when decoded. |
 | | Charge each read of the socket and each decoded row to a pool | Chosen. With a heap of 320 MiB, an event of 170 MB and a million NULL rows both stop replication with error 1197. |
+
+With that accounting, three backlogs of 200,000 transactions of the kind above were applied at 27,400, 23,600 and 24,100 a second, without TLS and
+with equal checksums, on 20 cores at a load average of about 75. The earlier version was not run beside it.
