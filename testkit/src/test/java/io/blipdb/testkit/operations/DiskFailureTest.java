@@ -15,6 +15,7 @@ import io.blipdb.server.node.WitnessFile;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,6 +64,8 @@ class DiskFailureTest {
         }
         for (LocalNode node : quorum) {
             Operator.waitForLogMessage(node, "run `blipdb node confirm-disk`");
+            // The group may log that before the node has opened its admin port.
+            waitUntil(node.getName() + " opens its admin port", () -> isAdminPortOpen(node));
         }
         for (LocalNode node : quorum) {
             new ControlClient(node.getConfig()).confirmDisk();
@@ -100,6 +103,15 @@ class DiskFailureTest {
                 .containsPattern("Stopping: .*(Input/output error|Read-only file system)");
         writer.waitForCommits();
         writer.assertNothingLost(full);
+    }
+
+    private static boolean isAdminPortOpen(LocalNode node) throws IOException {
+        try {
+            node.getAdminClient().fetchStatus();
+            return true;
+        } catch (ConnectException _) {
+            return false;
+        }
     }
 
     private static void fillVolume(Path filler) {
