@@ -161,7 +161,10 @@ public interface Transaction extends AutoCloseable {
      */
     void putUncertified(byte[] key, byte[] value);
 
-    /** Reads an unsigned number of {@link Keys#MAXIMUM_KEYSPACE_ID}, or 0 if it is absent. It is not certified. */
+    /**
+     * Reads an unsigned number of {@link Keys#MAXIMUM_KEYSPACE_ID}, or 0 if it is absent. It is not certified, and may
+     * include commits after the snapshot. Only a change of the catalog may delete the number.
+     */
     long getMaximum(byte[] key);
 
     /** Raises an unsigned number of {@link Keys#MAXIMUM_KEYSPACE_ID} to at least {@code value}, without conflicts. */

@@ -346,10 +346,10 @@ public final class ReplicatedTransaction implements Transaction {
         getData().writeKey(key, value, changedColumnMask);
     }
 
-    /** The snapshot may have advanced past the transaction's own write. */
+    /** A commit may have raised the value past the transaction's own write. */
     @Override
     public long getMaximum(byte[] key) {
-        byte[] committed = snapshot.readValue(key);
+        byte[] committed = snapshot.readLatestValue(key);
         Write write = getData().getTable().findWrite(key, getWriteCount());
         byte[] maximum =
                 write != null && Arrays.compareUnsigned(write.value(), committed) > 0 ? write.value() : committed;

@@ -80,8 +80,23 @@ final class TransactionSnapshot {
     }
 
     byte @Nullable [] readValue(byte[] key) {
+        return readValue(getCurrent(), key);
+    }
+
+    /**
+     * Reads the latest snapshot, unless its catalog version differs. A read of an older one traverses every version of
+     * {@code key} that was committed since.
+     */
+    byte @Nullable [] readLatestValue(byte[] key) {
+        SharedSnapshot own = getCurrent();
+        try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
+            return readValue(latest.getCatalogVersion() == own.getCatalogVersion() ? latest : own, key);
+        }
+    }
+
+    private byte @Nullable [] readValue(SharedSnapshot source, byte[] key) {
         try {
-            return getCurrent().getContents().get(key, !blockingAllowed);
+            return source.getContents().get(key, !blockingAllowed);
         } catch (CacheMissException | StorageException failure) {
             throw translateFailure(failure);
         }

@@ -11,7 +11,7 @@ public interface SequenceSource {
     /** Returns the record at the snapshot of {@code transaction}, without certifying the read. */
     Reservations readReservations(Transaction transaction);
 
-    /** Returns the highest value that {@code transaction} or a commit in its snapshot has stored, or 0. */
+    /** Returns at least the highest value that {@code transaction} or a commit in its snapshot has stored, or 0. */
     long readHighestValue(Transaction transaction);
 
     /** Makes the commit of {@code transaction} raise the highest value to at least {@code value}. */
