@@ -122,6 +122,11 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     }
 
     @Override
+    public void requestPolling(long durationNanos) {
+        coreThread.execute(() -> io.blipdb.group.BusyPolling.startPolling(durationNanos));
+    }
+
+    @Override
     public void acknowledge(long seqno) {
         acknowledgedSeqno = seqno;
     }

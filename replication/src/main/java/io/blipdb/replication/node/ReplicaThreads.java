@@ -63,7 +63,7 @@ final class ReplicaThreads {
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
+                io.blipdb.group.BusyPolling.createTaskQueue(),
                 createThreadFactory(namePrefix),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
