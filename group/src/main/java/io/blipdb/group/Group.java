@@ -49,8 +49,6 @@ public interface Group {
     /** Reports that all batches through {@code seqno} are applied, which reopens the delivery window. */
     void acknowledge(long seqno);
 
-    default void requestPolling(long durationNanos) {}
-
     /** Reports that a restart resumes at or after {@code position}, so the log may discard what precedes it. */
     void reportDurable(DeliveryPosition position);
 

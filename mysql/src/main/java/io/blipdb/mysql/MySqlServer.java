@@ -36,7 +36,6 @@ public final class MySqlServer implements AutoCloseable {
         resources = new ServerResources(engine, options);
         engine.getGlobalVariables().setValue(SystemVariable.MAX_CONNECTIONS, (long) options.maxConnections());
         engine.getGlobalVariables().setValue(SystemVariable.REQUIRE_SECURE_TRANSPORT, options.requireTls());
-        SqlSockets.polling = io.blipdb.group.BusyPolling::continuePolling;
         eventLoops = SqlSockets.createEventLoops(options.eventLoopThreadCount(), "sql-event-loop");
         eventLoops.forEach(
                 eventLoop -> connectionsByEventLoop.put(eventLoop, new LoopConnections(eventLoop, resources)));

@@ -122,11 +122,6 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     }
 
     @Override
-    public void requestPolling(long durationNanos) {
-        coreThread.execute(() -> io.blipdb.group.BusyPolling.startPolling(durationNanos));
-    }
-
-    @Override
     public void acknowledge(long seqno) {
         acknowledgedSeqno = seqno;
     }

@@ -126,8 +126,8 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             long waitNanos = nextTickNanos - inputNanos;
             if (canSendMore || waitNanos <= 0) {
                 eventLoop.runNow(MAX_TASK_BATCH_NANOS);
-            } else if (!pollInput(nextTickNanos)) {
-                eventLoop.run(Math.max(1, nextTickNanos - System.nanoTime()), MAX_TASK_BATCH_NANOS);
+            } else {
+                eventLoop.run(waitNanos, MAX_TASK_BATCH_NANOS);
             }
             long nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
@@ -143,15 +143,6 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
                 protocol.flushOutput();
             }
         }
-    }
-
-    private boolean pollInput(long deadlineNanos) {
-        while (io.blipdb.group.BusyPolling.continuePolling()) {
-            if (eventLoop.runNow(MAX_TASK_BATCH_NANOS) > 0 || System.nanoTime() - deadlineNanos >= 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Netty would log an exception and continue. */

@@ -73,16 +73,6 @@ public final class LockManager {
         this.monitor = new HolderMonitor(group, moveTimer, ticker.read());
     }
 
-    private @Nullable HandoffPolling polling;
-    private int lastGrantMemberId = -1;
-    private int predecessorMemberId = -1;
-    private long commitCount;
-    private volatile long publishedCommitCount;
-
-    public void startPolling(Group group, java.util.concurrent.Executor applyExecutor) {
-        polling = new HandoffPolling(group, applyExecutor);
-    }
-
     /** Returns whether locks exclude across nodes, and a granted request serves as a read barrier. */
     public boolean isReplicated() {
         return isReplicated;
@@ -255,16 +245,6 @@ public final class LockManager {
     public void releaseCommitted(long transactionId, long seqno) {
         if (isReplicated) {
             table.releaseCommitted(transactionId, seqno);
-            publishedCommitCount = ++commitCount;
-            if (polling != null && polling.enabled && lastGrantMemberId == predecessorMemberId) {
-                LockOwner next;
-                synchronized (this) {
-                    next = requests.findFirstWaiter();
-                }
-                if (next != null) {
-                    polling.prepareHandoff(next.executor);
-                }
-            }
         }
     }
 
@@ -336,9 +316,6 @@ public final class LockManager {
                 requests.failAll(isReplicated, completions);
             }
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
-            if (polling != null) {
-                polling.onTick(requests.countWaiters(), publishedCommitCount);
-            }
             if (isReplicated && isPrimary) {
                 monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
                 moveTimer.recordProgress(nowNanos, appliedState.getAppliedSeqno());
@@ -447,12 +424,6 @@ public final class LockManager {
     private void collectEvent(int holderMemberId, LockEvent event) {
         if (event instanceof LockEvent.Queued queued && !queued.isInstant()) {
             contention.recordConflict(queued.lock().getContentionKey());
-        }
-        if (event instanceof LockEvent.Answered) {
-            if (holderMemberId == memberId) {
-                predecessorMemberId = lastGrantMemberId;
-            }
-            lastGrantMemberId = holderMemberId;
         }
         if (holderMemberId == memberId) {
             events.add(event);

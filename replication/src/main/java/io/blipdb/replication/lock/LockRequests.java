@@ -60,14 +60,6 @@ final class LockRequests {
         return owners.containsKey(transactionId);
     }
 
-    int countWaiters() {
-        return timedOwners.size();
-    }
-
-    @Nullable LockOwner findFirstWaiter() {
-        return timedOwners.stream().filter(owner -> owner.wait != null).findFirst().orElse(null);
-    }
-
     boolean hasPendingMaintenance() {
         return pendingMaintenanceCount > 0;
     }

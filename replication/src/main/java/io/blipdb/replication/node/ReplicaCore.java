@@ -96,7 +96,6 @@ public final class ReplicaCore {
 
         var contention = new ContentionTracker(ticker);
         var locks = new LockManager(group, contention, counters, ticker);
-        locks.startPolling(group, applyExecutor);
         capture = new ChangeCapture(options.changeSink(), evaluator, guard::reportFailure);
         applier = new Applier(
                 store,

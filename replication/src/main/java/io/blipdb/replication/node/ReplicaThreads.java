@@ -63,7 +63,7 @@ final class ReplicaThreads {
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                io.blipdb.group.BusyPolling.createTaskQueue(),
+                new LinkedBlockingQueue<>(),
                 createThreadFactory(namePrefix),
                 new ThreadPoolExecutor.DiscardPolicy());
     }

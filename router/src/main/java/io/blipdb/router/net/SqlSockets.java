@@ -31,15 +31,13 @@ public final class SqlSockets {
 
     private static final int LINGER_SECONDS = 2;
 
-    public static volatile java.util.function.BooleanSupplier polling = () -> false;
-
     private SqlSockets() {}
 
     public static EventLoopGroup createEventLoops(int threadCount, String threadName) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> (count, hasTasks) -> hasTasks || polling.getAsBoolean() ? count.get() : io.netty.channel.SelectStrategy.SELECT) : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** Listens on {@code address}, and passes each new socket to {@code acceptor} on the socket's event loop. */
