@@ -8,6 +8,7 @@ import io.blipdb.bench.load.LatencySummary;
 import io.blipdb.bench.load.LiveReporter;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.bench.load.LoadResult;
 import io.blipdb.bench.onsale.OnSale;
 import io.blipdb.bench.onsale.OnSaleResult;
 import java.io.IOException;
@@ -126,7 +127,13 @@ public final class BenchCommand implements Callable<Integer> {
             generator.startArrivals(Duration.ofSeconds(warmupSeconds));
             LiveReporter.reportSeconds(generator, warmupSeconds, "warm-up", output);
             Latencies latencies = LiveReporter.reportSeconds(generator, durationSeconds, "", output);
-            OnSaleResult result = onSale.verifyNodes(generator.stop());
+            LoadResult load = generator.stop();
+            if (histogramsFile != null) {
+                ArrivalHistograms histograms = new ArrivalHistograms();
+                histograms.addSamples(load.streamWrites());
+                histograms.writeLog(histogramsFile);
+            }
+            OnSaleResult result = onSale.verifyNodes(load);
             Report report = new Report(
                     LatencySummary.of(latencies.writes(), durationSeconds),
                     LatencySummary.of(latencies.reads(), durationSeconds),
@@ -145,11 +152,6 @@ public final class BenchCommand implements Callable<Integer> {
             }
             if (samplesFile != null) {
                 result.load().writeCsv(samplesFile);
-            }
-            if (histogramsFile != null) {
-                ArrivalHistograms histograms = new ArrivalHistograms();
-                histograms.addSamples(result.load().streamWrites());
-                histograms.writeLog(histogramsFile);
             }
             return result.isClean() ? 0 : 1;
         }

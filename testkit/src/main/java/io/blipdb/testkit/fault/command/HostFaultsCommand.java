@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Option;
         description =
                 "Injects this machine's part of the fault matrix into a running cluster, and prints the blips for 'bench merge'. Run it on every node's machine. Needs root and nftables.")
 final class HostFaultsCommand implements Callable<Integer> {
-    /** The sequencer is looked up this long before a blip, so that no machine's query meets the fault. */
+    /** Each machine asks its own node for the sequencer this long before a blip. */
     private static final Duration LOOKUP_DURATION = Duration.ofSeconds(1);
 
     @Mixin
@@ -75,21 +77,26 @@ final class HostFaultsCommand implements Callable<Integer> {
         if (matrix.getFaults().contains(FaultType.DISK_STALL)) {
             faults.checkVolume();
         }
+        List<String> nodeNames = new ArrayList<>();
+        for (int index = 0; index < nodeCount; index++) {
+            nodeNames.add(ClusterStatus.queryVariables(target, index).getOrDefault("blipdb_node_name", ""));
+        }
         Duration offset = Duration.ofSeconds(firstBlipSeconds);
         for (Blip blip : blips) {
             sleepUntil(offset.minus(LOOKUP_DURATION));
-            ClusterStatus status = ClusterStatus.query(target);
-            int targetIndex = blip.chooseTargetIndex(status.sequencerIndex(), nodeCount, random);
+            Map<String, String> status = ClusterStatus.queryVariables(target, nodeIndex);
+            int sequencerIndex = Math.max(0, nodeNames.indexOf(status.get("blipdb_sequencer")));
+            int targetIndex = blip.chooseTargetIndex(sequencerIndex, nodeCount, random);
             System.out.printf(
                     Locale.ROOT,
-                    "%.1f\t%.1f\t%s\tnode %d, epoch %d, view %d, full copies %d%n",
+                    "%.1f\t%.1f\t%s\tnode %d, epoch %s, view %s, full copies %s%n",
                     offset.toMillis() / 1e3,
                     blip.durationMillis() / 1e3,
                     blip.formatLabel(),
                     targetIndex,
-                    status.epoch(),
-                    status.viewId(),
-                    status.snapshotTransferCount());
+                    status.get("blipdb_epoch"),
+                    status.get("wsrep_cluster_conf_id"),
+                    status.get("blipdb_snapshot_transfers"));
             for (Blip.Interval interval : blip.drawIntervals(random)) {
                 sleepUntil(offset.plusMillis(interval.startMillis()));
                 try (Closeable _ = faults.startFault(blip.fault(), targetIndex)) {
