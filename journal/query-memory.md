@@ -118,3 +118,9 @@ With 200 concurrent sorts of 100,000 rows on a 1 GiB heap, the slowest point rea
 was also throttled from its first 1,000 rows. Seven sorts then got error 1038. These are single runs, the last two on a machine with twice as many runnable threads as cores.
 
 That rate was later replaced by leased slots; see [heavy-clients.md](heavy-clients.md).
+
+## A shared plan was charged to every statement
+
+In one of two saturated ten-minute runs with heaps of 3.6 GiB, each of six clients got a hundred or more errors 1041 for the on-sale's own short statements. A plan above 64 KiB was charged
+once for each statement that held it, and thousands wait at once on a node that lags. The estimate also counts what planning allocates while it samples the store, so a small plan can
+pass that size. This cause is from reading the code; the run recorded no sizes. A plan is now charged once, while it has any holder.

@@ -7,7 +7,6 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
-import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
@@ -18,6 +17,7 @@ import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.digest.StatementDigest;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PlanRequest;
+import io.blipdb.sql.session.plan.PlanReservation;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.plan.StatementSource;
@@ -39,9 +39,6 @@ final class StatementRequest {
     private static final int MAX_DISPLAY_LENGTH = 2000;
     private static final int ERROR_EXCERPT_LENGTH = 80;
 
-    /** Many sessions share such a plan, and charging it would cost each execution a shared counter. */
-    private static final long MAX_UNCHARGED_PLAN_BYTES = 64 << 10;
-
     private final RequestText text;
     private final int offset;
     private final @Nullable StatementSource preparedSource;
@@ -60,7 +57,7 @@ final class StatementRequest {
 
     private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount syntaxMemory;
-    private long reservedPlanBytes;
+    private @Nullable PlanReservation planReservation;
 
     private StatementRequest(RequestText text, int offset, @Nullable StatementSource source) {
         this.text = text;
@@ -139,7 +136,9 @@ final class StatementRequest {
             Plan newPlan = source == null
                     ? planText(session, catalog, canBlock)
                     : planSource(source, session, catalog, canBlock);
-            reservePlanMemory(newPlan.sizeBytes() > MAX_UNCHARGED_PLAN_BYTES ? newPlan.sizeBytes() : 0);
+            releasePlan();
+            newPlan.reservation().addHolder();
+            planReservation = newPlan.reservation();
             plan = newPlan;
         }
         return plan;
@@ -172,7 +171,7 @@ final class StatementRequest {
     }
 
     void releaseMemory() {
-        reservePlanMemory(0);
+        releasePlan();
         if (syntaxMemory != null) {
             syntaxMemory.reset();
         }
@@ -280,12 +279,12 @@ final class StatementRequest {
         return planSource(source, session, request.catalog(), request.canBlock());
     }
 
-    /** The cache may drop the plan, or never have held it, while the statement waits or runs. */
-    private void reservePlanMemory(long sizeBytes) {
-        if (sizeBytes != reservedPlanBytes && !MemoryAccount.STATEMENT_POOL.tryResize(reservedPlanBytes, sizeBytes)) {
-            throw PlanningMemory.createExhaustedError();
+    private void releasePlan() {
+        PlanReservation held = planReservation;
+        planReservation = null;
+        if (held != null) {
+            held.removeHolder();
         }
-        reservedPlanBytes = sizeBytes;
     }
 
     private StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
- * @param sizeBytes an estimate of the heap that the plan and its syntax tree retain
+ * @param reservation has an estimate of the heap that the plan and its syntax tree retain
  * @param dependencies null if the plan may depend on anything in its catalog
  */
 public record Plan(
@@ -41,7 +41,7 @@ public record Plan(
         long catalogVersion,
         long expiryNanos,
         WorkHistory workHistory,
-        long sizeBytes,
+        PlanReservation reservation,
         @Nullable PlanDependencies dependencies) {
 
     /** Returns a copy with the version of {@code catalog}, or null if the statement has to be planned for it. */
@@ -66,7 +66,7 @@ public record Plan(
                 catalog.getVersion(),
                 expiryNanos,
                 workHistory,
-                sizeBytes,
+                reservation,
                 dependencies);
     }
 

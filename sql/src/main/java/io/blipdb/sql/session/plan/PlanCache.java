@@ -53,7 +53,10 @@ public final class PlanCache {
     private record Versions(Plan newest, Plan previous) {
         @SuppressWarnings("ReferenceEquality")
         long getSizeBytes() {
-            return newest.sizeBytes() + (previous.executable() == newest.executable() ? 0 : previous.sizeBytes());
+            return newest.reservation().getSizeBytes()
+                    + (previous.executable() == newest.executable()
+                            ? 0
+                            : previous.reservation().getSizeBytes());
         }
 
         Versions addPlan(Plan plan) {

@@ -129,7 +129,7 @@ public final class StatementPlanner {
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
                 new WorkHistory(),
-                memory.estimatePlanBytes(),
+                new PlanReservation(MemoryAccount.STATEMENT_POOL, memory.estimatePlanBytes()),
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
     }
 
