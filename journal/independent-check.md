@@ -153,3 +153,80 @@ Changes up to `796e3a6c` were read. Those not listed only add cases or follow an
 - The first network cut left UDP open, so the isolated node still passed its barriers.
 - Three recovery scripts slept for a fixed time, tried the second sale before the nodes listened, and passed for that reason. They were run again.
 - A routed holder that read `@@wsrep_node_name` in its transaction failed every move, rightly: the answer differs on the next node.
+
+# An hour on separate machines
+
+Since `e44d2d8e` the lock table, the transaction state, the write buffer, the certification window, large writesets, the statement path, failure
+detection and routed logins were rewritten. Someone who wrote none of them checked the promises with clients and a checker that share no code with the repository.
+
+## Method
+
+Five 4-core VMs ran the nodes with default settings, and two more a router each. On one of those, 114 clients recorded each transaction with its answers
+and times, directly and through both routers. The other ran `blipdb bench` at 1,000 transactions a second. The run lasted 61 minutes, once:
+19 on `d203fe10`, 21 on `d9f113aa` and 21 on `67f0cc9d`, with one set of data. `93cfb23f` came later.
+
+Most writes also insert a ledger row without a unique key of their own, so a second commit would show. Each five minutes of history were checked
+under faults, and again at the end against each of the five replicas. The checker found all 18 defects that were put into a copy of a history.
+
+| 244 faults | Count |
+|---|--:|
+| Power loss that drops unsynced writes: one node, a zone, all nodes (three times with slow disks, once during a cut) | 6, 6, 6 |
+| Kills of a minority, of all nodes and of the routers; graceful restarts; wiped disks | 23, 5, 1; 10; 10 |
+| Pauses of nodes for 0.3 to 13 s, and of a router | 25, 7 |
+| Cuts: full, between nodes, from the routers, one-way, flapping, of random links, and into three parts | 29, 16, 5, 17, 21, 33, 3 |
+| Packet loss or reordering; slow disks | 18; 3 |
+
+## Results
+
+| Promise | Of 2.79 million operations | Violations |
+|---|---|--:|
+| No acknowledged commit is lost, none happens twice, no failed one is visible; ids are unique and increase | 912,778 ledger commits, 161,000 failures, 530 unknown outcomes | 0 |
+| No seat is sold twice | 103,075 seats, and 3.4 million transactions of `bench` | 0 |
+| Fresh reads on another connection | 233,262 | 0 |
+| Strict serializability | 267,656 transactions in dependency graphs; transfers, and write skew on rows and predicates | 0 |
+| Large transactions are atomic | 239 of 30,000 rows and 10 to 38 MB, beside small writers of those rows | 0 |
+| Through a router, only 1213 while a minority fails | 59,994 new connections among them | 0 |
+| No error but 1213 on a direct connection in a blip | 158 blips | 0 |
+| Identical replicas; no node exits by itself | All rows of the clients, and `blipdb verify` | 0 |
+| No order is paid twice under `FOR UPDATE` | 34,546 charges | 0, but **31 charges were repeated** by transactions of which only one committed |
+
+Routed inserts never paused for over 1.5 s while a quorum and a router ran. They resumed 11 to 14 s after a power loss of all nodes, which includes 3 to 5 s until the restart.
+The checker excuses errors from the start of an outage until 6 to 35 s after its end, 478 s in all. It does not check view changes, clocks or prepared statements.
+
+**Repeated charges.** In 25 the client that lost its lock was direct, and its node was cut, paused, killed or just restarted. Two routed ones were in a pause of their router,
+and three in or just after an outage of all nodes; the last of those was not traced. The remaining one was a fault: a routed holder lost its lock 0.18 s after the grant, in a partial cut of 0.3 s.
+By reading, a heartbeat that a relay had overtaken replaced the newer one and showed a lag, which bypasses the router's timeout. A test reproduces that, and `d9f113aa` ignores
+such a heartbeat. No routed holder lost a lock in a later cut of a minority. That this was the cause on the machines is not proven, and a heartbeat that is only delayed can still show a lag.
+
+**Not fixed:** in three of the 25, a node that had stalled gave its client a lock that was already revoked, up to 0.7 s after the other client had committed.
+A node doubts a grant only if heartbeats say that it is late, and after a stall it may not have read them yet.
+
+On one loaded machine, `4d7f879c` passed `blipdb check --routers 2` for 10 minutes (five nodes, seed 727746, 480,000 operations) and `scripts/test-upgrade`.
+The README's commands, except `scripts/test`, worked from a fresh clone, and its cluster commands from the archive, which has 83.5 MB.
+
+## Changed tests
+
+Changes from `796e3a6c` to `67f0cc9d` were read. Those not listed only add cases or follow an interface.
+
+| Change | Verdict |
+|---|---|
+| `LoadedBlipTest` checked a relayed member's log instead of what it had applied (`5ce2c67d`) | **Weaker.** The old assertion passes, and both are made now. |
+| The routed simulation's `Application` accepted any error of a session's first request (`d02b312b`) | **Weaker.** It is checked like any other again. Checking logins is stricter. |
+| `RoutedSimulationTest` had 9 seeds for three severities instead of 12 for two (`91bec48a`) | **Weaker.** Each has six again. |
+| `DebeziumTest` connects to nodes, after one unexplained close through a router in a draft | **A gap:** Debezium through a router is untested. No such close occurred in the logins above. |
+| The simulator's drain; `InterleavingTest` | Stricter. The shared event loop changes no assertion. |
+| `ExactlyOnce` lets a message pass a background broadcast | As strict for the new contract: duplicates and any other reordering still fail. |
+| The simulator's marker inserts are declared as generated keys | As strict: they lock as they did before. They do not exercise a claiming insert. |
+| `DiskFailureTest` fills the ballast's space, and waits for the admin port | As strict: the assertions are unchanged. |
+| `RowLockTest`, `LockTableTest`, `BlipTrackerTest`, `MonitoringTest` | Stricter. A movable holder's timeout follows the documented 300 ms. |
+| `HistoryCheckTest` can also draw the isolation of a host | As strict: its seed may select other blips, and the direct checks are unchanged. |
+| `CatchUpTest` waits 300 ms; `LinkMonitorTest` has a longer first silence | They follow changed timers, with the same assertions. |
+| `SmallHeapTest`, `ClusterResourcesTest`, `LargeWritesetTest`, `CatalogSizeTest`, `ClientMemoryTest` | As strict for the new heap budget: each still crosses its limit. |
+| `ConcurrentWriteTest` and `RolledBackDeltaTest` take another lock first; `SourceReplicationTest` turns TLS off | As strict: deltas are still tested, and `SourceGuardTest` has TLS. |
+| `ObservedGroup` passes previews; `DrainedStore` always prepares a write | As strict: the invariants see the same ordered events. |
+
+## Mistakes
+
+- One part was checked as complete while it still ran, and so showed writes without a record.
+- The checker first counted any charge after the committed one as a violation. After two reports it counts one only if its transaction began after that commit, or no fault was near. Those are among the three above.
+- It reported one pause of 7.5 s as unavailability. The cluster was then cut into three parts, with no quorum.
