@@ -61,7 +61,7 @@ length of the failure. The two changes were not measured apart.
 
 ### The final series
 
-[The performance page](../docs/performance.md#through-routers) has the tables. The run at 20,000/s was on `d6787370`, the saturation and the open loop at 12,000/s on
+The tables are in the performance page of `e44d2d8e`, and [later figures](peak-load.md) replace them. The run at 20,000/s was on `d6787370`, the saturation and the open loop at 12,000/s on
 `fc2754cc`, and the rest on `5af013f7`. Links were cut with nftables on each machine, and processes paused with signals, at agreed wall-clock times.
 
 - Batching did not cut the nodes' CPU as multi-statement requests had suggested: 809 µs per transaction against 834 with direct connections on `c513ed0`, where the
