@@ -10,16 +10,19 @@ import java.nio.ByteBuffer;
  * sort keys of collations. A release that changes any of these adds a version, and keeps the earlier behavior until the
  * log records the new one. See journal/cluster-version.md.
  *
- * <p>A log has version 1 or 3. Release 0.1.0 advertises 1 to 2, and its log says 1.
+ * <p>A log has version 1, 3 or 4. Release 0.1.0 advertises 1 to 2, and its log says 1.
  */
 public record VersionRange(int oldest, int newest) {
     /** The version in the log of release 0.1.0. */
     public static final int VERSION_1 = 1;
 
+    /** The version of release 0.2.0. */
     public static final int VERSION_3 = 3;
 
+    public static final int VERSION_4 = 4;
+
     /** The versions of this release. */
-    public static final VersionRange SUPPORTED = new VersionRange(VERSION_1, VERSION_3);
+    public static final VersionRange SUPPORTED = new VersionRange(VERSION_1, VERSION_4);
 
     /** The range of a member that was never heard. */
     public static final VersionRange UNKNOWN = new VersionRange(0, 0);
