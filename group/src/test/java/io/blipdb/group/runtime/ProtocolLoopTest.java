@@ -74,6 +74,29 @@ class ProtocolLoopTest {
     }
 
     @Test
+    void certificateThatWasAcceptedBeforeTheMembersWereKnownIsCheckedWithThem() throws Exception {
+        first.close();
+        second.loop.execute(() -> second.loop.getTransport().setPeers(List.of()));
+        LoopbackMember impostor = startMember(0, "node2", authority);
+        impostor.setPeer(1, second.loop.getPort());
+        impostor.sendUntilReceived(second, CONTROL, new byte[] {2});
+
+        second.setPeer(0, impostor.loop.getPort());
+        second.awaitTicks(20);
+        second.frames.clear();
+
+        assertIsRefused(impostor);
+    }
+
+    @Test
+    void certificateOfARouterIsRefusedForAnUnlistedMemberId() throws Exception {
+        first.close();
+        second.loop.execute(() -> second.loop.getTransport().setPeers(List.of()));
+
+        assertIsRefused(startMember(0, "router1,OU=router", authority));
+    }
+
+    @Test
     void secondProcessOfAMemberIsRefusedUntilTheFirstStops() throws Exception {
         first.setPeer(1, second.loop.getPort());
         second.sendUntilReceived(first, CONTROL, new byte[] {1});

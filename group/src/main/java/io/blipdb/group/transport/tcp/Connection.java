@@ -22,6 +22,7 @@ final class Connection {
     private static final int LOSS_RETRANSMISSION_COUNT = 3;
 
     private final Channel channel;
+    private final String peerSubject;
     private final long remoteProcessId;
     private final ConnectionRepair repair;
     private @Nullable ByteBuf buffer;
@@ -29,7 +30,8 @@ final class Connection {
     private long retransmissionCount;
     private int silentTickCount;
 
-    Connection(Channel channel, long remoteProcessId, ConnectionRepair repair) {
+    Connection(Channel channel, String peerSubject, long remoteProcessId, ConnectionRepair repair) {
+        this.peerSubject = peerSubject;
         this.channel = channel;
         this.remoteProcessId = remoteProcessId;
         this.repair = repair;
@@ -44,6 +46,10 @@ final class Connection {
 
     long getRemoteProcessId() {
         return remoteProcessId;
+    }
+
+    String getPeerSubject() {
+        return peerSubject;
     }
 
     boolean wasDialedLocally() {

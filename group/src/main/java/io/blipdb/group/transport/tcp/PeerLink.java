@@ -1,5 +1,7 @@
 package io.blipdb.group.transport.tcp;
 
+import java.util.regex.Pattern;
+
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.repair.RepairHandler;
@@ -29,6 +31,9 @@ final class PeerLink {
     private static final int FALLBACK_DIAL_TICK_COUNT = 200;
     private static final long MAX_UNSENT_CONTROL_BYTES = 128 << 10;
 
+    /** The authority also issues the certificates of routers, whose subjects have a second attribute. */
+    private static final Pattern MEMBER_SUBJECT = Pattern.compile("CN=[^,]+");
+
     private final LinkContext context;
     private final int neighborId;
     private final TrafficClass trafficClass;
@@ -45,9 +50,15 @@ final class PeerLink {
                 context, () -> new PacketDecoder(_ -> this, context.warnings()), channel -> sendHandshake(channel, ""));
     }
 
-    /** Without an address the link only accepts, as from a new member that the local log does not name yet. */
+    /**
+     * Without an address the link only accepts, as from a new member that the local log does not name yet. The
+     * certificates of such connections are checked as soon as there is a name to compare them with.
+     */
     void setAddress(@Nullable PeerAddress address) {
         this.address = address;
+        connections.stream()
+                .filter(connection -> !findNameMismatch(connection.getPeerSubject()).isEmpty())
+                .forEach(Connection::close);
     }
 
     void send(byte[] header, byte[] body) {
@@ -110,7 +121,8 @@ final class PeerLink {
 
     /** Adopts {@code channel} as the newest connection, or throws with the reason for refusing it. */
     Connection acceptHandshake(Channel channel, Handshake handshake) throws IOException {
-        String rejection = findRejection(handshake, Channels.getPeerSubject(channel));
+        String subject = Channels.getPeerSubject(channel);
+        String rejection = findRejection(handshake, subject);
         if (channel.parent() != null) {
             sendHandshake(channel, rejection);
         }
@@ -119,6 +131,7 @@ final class PeerLink {
         }
         Connection connection = new Connection(
                 channel,
+                subject,
                 handshake.processId(),
                 context.repairSocket().startRepair(channel, this::getRemotePort, handshake.repairToken()));
         if (trafficClass == TrafficClass.CONTROL && channel.isOpen()) {
@@ -151,9 +164,9 @@ final class PeerLink {
                 || neighborId == context.localId()) {
             return "a connection for member id " + handshake.receiverId() + " reached member id " + context.localId();
         }
-        if (address != null && !subject.equals("CN=" + address.name())) {
-            return "member id " + neighborId + " belongs to " + address.name() + ", but the certificate is for "
-                    + subject;
+        String nameMismatch = findNameMismatch(subject);
+        if (!nameMismatch.isEmpty()) {
+            return nameMismatch;
         }
         for (Connection other : connections) {
             if (other.getRemoteProcessId() != handshake.processId()
@@ -163,6 +176,15 @@ final class PeerLink {
             }
         }
         return "";
+    }
+
+    private String findNameMismatch(String subject) {
+        if (address == null) {
+            return MEMBER_SUBJECT.matcher(subject).matches() ? "" : "the certificate for " + subject + " is no member's";
+        }
+        return subject.equals("CN=" + address.name())
+                ? ""
+                : "member id " + neighborId + " belongs to " + address.name() + ", but the certificate is for " + subject;
     }
 
     private void sendHandshake(Channel channel, String rejection) {
