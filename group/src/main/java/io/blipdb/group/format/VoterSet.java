@@ -1,5 +1,7 @@
 package io.blipdb.group.format;
 
+import java.util.Comparator;
+
 import io.blipdb.group.Member;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,23 +28,29 @@ public record VoterSet(List<Voter> voters) {
 
     /**
      * Returns whether the voters that satisfy {@code condition} are a quorum that intersects every other quorum even
-     * without any one of them that is not confirmed, and so may have forgotten what it promised or acknowledged.
+     * without any minority of them that is not confirmed, and so may have forgotten what it promised or acknowledged.
      */
     public boolean isQuorum(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
         int countBalance = 0;
         int weightBalance = 0;
-        int maxUnconfirmedWeight = -1;
+        boolean hasUnconfirmedVoter = false;
         for (Voter voter : voters) {
             int sign = condition.test(voter) ? 1 : -1;
             countBalance += sign;
             weightBalance += sign * voter.weight();
-            if (sign > 0 && !isConfirmed.test(voter)) {
-                maxUnconfirmedWeight = Math.max(maxUnconfirmedWeight, voter.weight());
-            }
+            hasUnconfirmedVoter |= sign > 0 && !isConfirmed.test(voter);
         }
-        // Counted on the other side, an unconfirmed voter lowers the balances by twice its count and weight.
-        boolean othersCanBeQuorum = countBalance - 2 < 0 && weightBalance - 2 * maxUnconfirmedWeight < 0;
-        return countBalance > 0 && weightBalance > 0 && !othersCanBeQuorum;
+        return countBalance > 0 && weightBalance > 0 && !(hasUnconfirmedVoter && canBeBypassed(condition, isConfirmed));
+    }
+
+    /** Returns whether the voters outside {@code condition} are a quorum with the heaviest unconfirmed minority. */
+    private boolean canBeBypassed(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
+        List<Voter> rolledBackVoters = voters.stream()
+                .filter(condition.and(isConfirmed.negate()))
+                .sorted(Comparator.comparingInt(Voter::weight).reversed())
+                .limit(Math.max(1, (voters.size() - 1) / 2))
+                .toList();
+        return isQuorum(condition.negate().or(rolledBackVoters::contains));
     }
 
     /** Returns the highest value that a quorum has reached. */

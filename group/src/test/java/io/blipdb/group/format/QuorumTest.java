@@ -29,14 +29,15 @@ class QuorumTest {
     }
 
     @Property
-    void quorumIsAcceptedExactlyIfItMeetsEveryOtherWithoutAnyOneUnconfirmedVoter(
+    void quorumIsAcceptedExactlyIfItMeetsEveryOtherWithoutAnyMinorityOfUnconfirmedVoters(
             @ForAll @Size(min = 1, max = 7) List<@IntRange(max = 3) Integer> weights,
             @ForAll @IntRange(max = 127) int presentMask,
             @ForAll @IntRange(max = 127) int confirmedMask) {
         VoterSet set = createVoterSet(weights);
-        boolean canBeBypassed = IntStream.range(0, weights.size())
-                .filter(id -> (presentMask & ~confirmedMask & (1 << id)) != 0)
-                .anyMatch(id -> set.isQuorum(selectVoters(~presentMask | (1 << id))));
+        boolean canBeBypassed = IntStream.range(1, 1 << weights.size())
+                .filter(mask -> (mask & presentMask & ~confirmedMask) == mask)
+                .filter(mask -> Integer.bitCount(mask) == 1 || 2 * Integer.bitCount(mask) < weights.size())
+                .anyMatch(mask -> set.isQuorum(selectVoters(~presentMask | mask)));
 
         assertThat(set.isQuorum(selectVoters(presentMask), selectVoters(confirmedMask)))
                 .isEqualTo(set.isQuorum(selectVoters(presentMask)) && !canBeBypassed);

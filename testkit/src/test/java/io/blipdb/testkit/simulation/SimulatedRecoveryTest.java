@@ -24,10 +24,13 @@ class SimulatedRecoveryTest {
     }
 
     @Test
-    void oneMemberMoreThanAQuorumResumesAfterReboots() {
+    void allFiveMembersAreNeededAfterReboots() {
         try (var test = new ScriptedCluster(5)) {
             rebootAllAndStartBareQuorum(test);
             test.cluster.startNode(test.cluster.getNode(1));
+            test.runForMillis(3000);
+            assertThat(test.cluster.getNodes()).noneMatch(SimulatedNode::isPrimary);
+            test.cluster.startNode(test.cluster.getNode(0));
             test.verifyRecovery();
         }
     }
@@ -96,6 +99,33 @@ class SimulatedRecoveryTest {
             assertThat(test.cluster.getNode(2).getEvents().toString().contains("older than the witness"))
                     .isEqualTo(!losesWitness);
             test.cluster.startNode(test.cluster.getNode(0));
+            test.verifyRecovery();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 7, 9})
+    void rolledBackMinorityCompletesNoQuorumWhileTheLastHolderOfItsCommitsIsDown(int nodeCount) {
+        try (var test = new ScriptedCluster(nodeCount)) {
+            List<SimulatedNode> nodes = test.cluster.getNodes();
+            int holderIndex = nodeCount / 2;
+            nodes.subList(holderIndex + 1, nodeCount).forEach(SimulatedNode::kill);
+            test.runForMillis(1000);
+            List<NodeStorage> snapshots = nodes.subList(0, holderIndex).stream()
+                    .map(node -> node.getStorage().snapshotVolume())
+                    .toList();
+            test.simulation.awaitCommits();
+            nodes.forEach(SimulatedNode::kill);
+            test.runForMillis(100);
+            for (int index = 0; index < holderIndex; index++) {
+                nodes.get(index).losePower();
+                nodes.get(index).replaceStorage(snapshots.get(index));
+            }
+            nodes.stream().filter(node -> node.getId() != holderIndex).forEach(test.cluster::startNode);
+            test.runForMillis(5000);
+            assertThat(nodes).noneMatch(SimulatedNode::isPrimary);
+
+            test.simulation.startAllNodes();
             test.verifyRecovery();
         }
     }

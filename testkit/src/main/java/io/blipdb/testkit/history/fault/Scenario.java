@@ -33,7 +33,7 @@ public enum Scenario {
     ROLLED_BACK_DISK,
     /** A bare quorum commits, all nodes are killed, one of that quorum is wiped, and the rest of it starts last. */
     WIPED_QUORUM_MEMBER,
-    /** All nodes lose their unsynced writes and their witnesses, and one more than a quorum has to resume. */
+    /** All nodes lose their unsynced writes and their witnesses, and as few as can prove every commit have to resume. */
     REBOOT_ALL,
     /** Like {@link #WIPED_QUORUM_MEMBER}, but that member reboots from an earlier image of its volume. */
     ROLLED_BACK_QUORUM_MEMBER;

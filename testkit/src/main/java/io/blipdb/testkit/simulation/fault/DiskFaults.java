@@ -1,5 +1,13 @@
 package io.blipdb.testkit.simulation.fault;
 
+import com.google.common.collect.Maps;
+
+import java.util.Map;
+
+import java.util.Collections;
+
+import java.util.ArrayList;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,7 +23,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Losses of synced data. They are injected only while the intact disks remain a quorum, as the promises assume. */
 final class DiskFaults {
@@ -24,7 +31,6 @@ final class DiskFaults {
     private final SimulatedCluster cluster;
     private final FailureBudget budget;
     private final RandomGenerator random;
-    private @Nullable SimulatedNode rolledBackNode;
 
     DiskFaults(SimulatedCluster cluster, FailureBudget budget) {
         this.cluster = cluster;
@@ -44,8 +50,9 @@ final class DiskFaults {
                         node -> damageStorage(node, old -> new NodeStorage(old.disk(), new MemoryStore()))),
                 new Fault("corruption", node -> damageStorage(node, this::corruptLog)),
                 new Fault("restored copy", this::restoreCopyLater),
-                new Fault("rolled-back volume", node -> rollBackLater(node, List.of(node))),
-                new Fault("rolled-back volume in an outage", node -> rollBackLater(node, cluster.getNodes())),
+                new Fault("rolled-back volume", node -> rollBackLater(List.of(node), List.of(node))),
+                new Fault("rolled-back volume in an outage", node -> rollBackLater(List.of(node), cluster.getNodes())),
+                new Fault("rolled-back minority in an outage", _ -> rollBackMinorityLater()),
                 new Fault("empty disks in an outage", _ -> emptyDisksInOutage()),
                 new Fault("all directories moved", _ -> moveAllDirectories()));
     }
@@ -74,25 +81,46 @@ final class DiskFaults {
         };
     }
 
-    /** One rollback at a time is tolerated. Mostly its witness is lost, and in an outage no peer remembers either. */
-    private Runnable rollBackLater(SimulatedNode node, List<SimulatedNode> stoppedNodes) {
-        NodeStorage snapshot = node.getStorage().snapshotVolume();
+    /** The largest tolerated minority is down at the snapshots, and so lacks what the other nodes commit after them. */
+    private Runnable rollBackMinorityLater() {
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+        Collections.shuffle(nodes, random);
+        nodes.subList(0, (nodes.size() - 1) / 2).forEach(SimulatedNode::kill);
+        Runnable rollback = rollBackLater(nodes.reversed(), nodes);
         return () -> {
-            boolean isAnotherRolledBack = rolledBackNode != null && !rolledBackNode.isDiskIntact();
-            if (isAnotherRolledBack || !budget.toleratesOldCopyOf(node.getId())) {
+            rollback.run();
+            nodes.subList(0, (nodes.size() - 1) / 2).forEach(cluster::startNode);
+        };
+    }
+
+    /**
+     * Rolls back as many of {@code candidates} as are tolerated. Mostly their witnesses are lost, and in an outage no
+     * peer remembers either.
+     */
+    private Runnable rollBackLater(List<SimulatedNode> candidates, List<SimulatedNode> stoppedNodes) {
+        Map<SimulatedNode, NodeStorage> snapshots = Maps.toMap(candidates, node -> node.getStorage().snapshotVolume());
+        return () -> {
+            if (candidates.stream().noneMatch(node -> budget.toleratesOldCopyOf(node.getId()))) {
                 return;
             }
-            rolledBackNode = node;
             Set<SimulatedNode> holders = findHolders(stoppedNodes);
-            holders.remove(node);
             stoppedNodes.forEach(SimulatedNode::kill);
-            if (random.nextInt(4) > 0) {
-                node.losePower();
-            }
-            cluster.getContext().trace().recordEvent("volume rolled back", node);
-            node.replaceStorage(snapshot);
+            snapshots.forEach((node, snapshot) -> {
+                if (budget.toleratesOldCopyOf(node.getId())) {
+                    holders.remove(node);
+                    rollBackVolume(node, snapshot);
+                }
+            });
             startHoldersLast(stoppedNodes, holders);
         };
+    }
+
+    private void rollBackVolume(SimulatedNode node, NodeStorage snapshot) {
+        if (random.nextInt(4) > 0) {
+            node.losePower();
+        }
+        cluster.getContext().trace().recordEvent("volume rolled back", node);
+        node.replaceStorage(snapshot);
     }
 
     /** Replaces as many current disks as the configuration in force tolerates, the oldest members' first. */

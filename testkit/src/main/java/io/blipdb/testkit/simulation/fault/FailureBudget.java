@@ -1,5 +1,11 @@
 package io.blipdb.testkit.simulation.fault;
 
+import com.google.common.collect.Sets;
+
+import java.util.stream.Collectors;
+
+import java.util.stream.Stream;
+
 import io.blipdb.group.Member;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
@@ -34,15 +40,23 @@ public final class FailureBudget {
     }
 
     /**
-     * Returns whether the intact disks outside {@code nodeIds} must resume without an operator: whichever rebooted one
-     * was rolled back, the others hold every commit.
+     * Returns whether the intact disks outside {@code nodeIds} must resume without an operator: whichever minority of
+     * the rebooted ones was rolled back, the others hold every commit.
      */
     public boolean canProveCommitsWithout(Set<Integer> nodeIds) {
         Predicate<Voter> isLost = selectSurvivors(nodeIds).negate();
         return listPossibleSets().stream()
-                .allMatch(set -> set.voters().stream()
-                        .filter(voter -> cluster.getNode(voter.memberId()).wasRebooted())
-                        .noneMatch(rebooted -> DiskLedger.isQuorum(set, isLost.or(rebooted::equals))));
+                .allMatch(set -> listPossibleRollbacks(set)
+                        .noneMatch(rolledBack -> DiskLedger.isQuorum(set, isLost.or(rolledBack::contains))));
+    }
+
+    private Stream<Set<Voter>> listPossibleRollbacks(VoterSet set) {
+        Set<Voter> rebooted = set.voters().stream()
+                .filter(voter -> cluster.getNode(voter.memberId()).wasRebooted())
+                .collect(Collectors.toSet());
+        return Sets.powerSet(rebooted).stream()
+                .filter(subset -> subset.size() == 1
+                        || (!subset.isEmpty() && 2 * subset.size() < set.voters().size()));
     }
 
     /**
