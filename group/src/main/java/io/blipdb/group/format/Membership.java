@@ -4,8 +4,11 @@ import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +18,7 @@ import java.util.stream.Stream;
  * @param clusterVersion the formats and rules of all later entries; see {@link VersionRange}
  * @param configurationVersion increases whenever {@code members} is replaced
  * @param removedMembers members that are no longer configured but still hold a vote
+ * @param formerMembers the ids that were once configured; recorded from {@link VersionRange#VERSION_4} on
  * @param voterSets one set, or the old and the new one during a change, when a quorum needs both
  */
 public record Membership(
@@ -23,6 +27,7 @@ public record Membership(
         long configurationVersion,
         List<Member> members,
         List<Member> removedMembers,
+        List<FormerMember> formerMembers,
         List<VoterSet> voterSets,
         long viewId,
         List<Session> sessions) {
@@ -36,6 +41,7 @@ public record Membership(
                 clusterId,
                 0,
                 members,
+                List.of(),
                 List.of(),
                 List.of(VoterSet.createUnassigned(members)),
                 viewId,
@@ -88,6 +94,16 @@ public record Membership(
         return false;
     }
 
+    /** Below {@link VersionRange#VERSION_4} the only evidence of a removal is that ids are issued in ascending order. */
+    public boolean isFormerMember(int memberId) {
+        if (clusterVersion >= VersionRange.VERSION_4) {
+            return formerMembers.stream().anyMatch(member -> member.id() == memberId);
+        }
+        return configurationVersion > 0
+                && !isConfigured(memberId)
+                && listAllMembers().stream().anyMatch(member -> member.id() > memberId);
+    }
+
     /** Returns the member's session, whose ids are {@link Session#NONE} if it is outside the view. */
     public Session getSession(int memberId) {
         for (Session session : sessions) {
@@ -108,7 +124,15 @@ public record Membership(
 
     public Membership withClusterVersion(int newVersion) {
         return new Membership(
-                newVersion, clusterId, configurationVersion, members, removedMembers, voterSets, viewId, sessions);
+                newVersion,
+                clusterId,
+                configurationVersion,
+                members,
+                removedMembers,
+                formerMembers,
+                voterSets,
+                viewId,
+                sessions);
     }
 
     public Membership withClusterId(long newClusterId) {
@@ -118,6 +142,7 @@ public record Membership(
                 configurationVersion,
                 members,
                 removedMembers,
+                formerMembers,
                 voterSets,
                 viewId,
                 sessions);
@@ -133,10 +158,46 @@ public record Membership(
                         configurationVersion + 1,
                         newMembers,
                         removed,
+                        formerMembers,
                         voterSets,
                         viewId,
                         sessions)
-                .withVoterSets(voterSets);
+                .withVoterSets(voterSets)
+                .withFormerMembers(removed.stream().map(member -> new FormerMember(member.id(), member.name())));
+    }
+
+    /**
+     * Records the members that were removed below {@link VersionRange#VERSION_4}, as far as they can be inferred: those
+     * that only {@code listedMembers} of a configuration file has, and the gaps among the ids.
+     */
+    public Membership withInferredFormerMembers(List<Member> listedMembers) {
+        if (configurationVersion == 0) {
+            return this;
+        }
+        return withFormerMembers(Stream.concat(
+                Stream.concat(removedMembers.stream(), listedMembers.stream())
+                        .map(member -> new FormerMember(member.id(), member.name())),
+                IntStream.range(0, Member.ID_LIMIT)
+                        .filter(this::isFormerMember)
+                        .mapToObj(id -> new FormerMember(id, FormerMember.UNKNOWN_NAME))));
+    }
+
+    /** Adds the first of {@code candidates} for each id, and drops the ids that are configured. */
+    private Membership withFormerMembers(Stream<FormerMember> candidates) {
+        Map<Integer, FormerMember> membersById = new TreeMap<>();
+        Stream.concat(formerMembers.stream(), candidates)
+                .filter(member -> !isConfigured(member.id()))
+                .forEach(member -> membersById.putIfAbsent(member.id(), member));
+        return new Membership(
+                clusterVersion,
+                clusterId,
+                configurationVersion,
+                members,
+                removedMembers,
+                List.copyOf(membersById.values()),
+                voterSets,
+                viewId,
+                sessions);
     }
 
     public Membership withVoterSets(List<VoterSet> newSets) {
@@ -144,7 +205,15 @@ public record Membership(
                 .filter(member -> newSets.stream().anyMatch(set -> set.findVoter(member.id()) != null))
                 .toList();
         return new Membership(
-                clusterVersion, clusterId, configurationVersion, members, stillVoting, newSets, viewId, sessions);
+                clusterVersion,
+                clusterId,
+                configurationVersion,
+                members,
+                stillVoting,
+                formerMembers,
+                newSets,
+                viewId,
+                sessions);
     }
 
     public Membership withNextView(List<Session> newSessions) {
@@ -154,6 +223,7 @@ public record Membership(
                 configurationVersion,
                 members,
                 removedMembers,
+                formerMembers,
                 voterSets,
                 viewId + 1,
                 newSessions);

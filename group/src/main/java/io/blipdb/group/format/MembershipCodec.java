@@ -18,6 +18,12 @@ public final class MembershipCodec {
         target.putLong(membership.clusterId()).putLong(membership.configurationVersion());
         writeMembers(target, membership.members());
         writeMembers(target, membership.removedMembers());
+        if (membership.clusterVersion() >= VersionRange.VERSION_4) {
+            Buffers.writeList(
+                    target,
+                    membership.formerMembers(),
+                    member -> Buffers.writeString(target.put((byte) member.id()), member.name()));
+        }
         Buffers.writeList(target, membership.voterSets(), set -> writeVoterSet(target, set));
         target.putLong(membership.viewId());
         Buffers.writeList(
@@ -40,6 +46,9 @@ public final class MembershipCodec {
                 source.getLong(),
                 readMembers(source),
                 readMembers(source),
+                clusterVersion >= VersionRange.VERSION_4
+                        ? Buffers.readList(source, () -> new FormerMember(source.get(), Buffers.readString(source)))
+                        : List.of(),
                 Buffers.readList(source, () -> readVoterSet(source)),
                 source.getLong(),
                 Buffers.readList(source, () -> new Session(source.get(), source.getLong(), source.getLong())));
@@ -98,6 +107,12 @@ public final class MembershipCodec {
                 2 + 3 * Long.BYTES + 2 * Integer.BYTES + membership.sessions().size() * SESSION_BYTES;
         for (VoterSet set : membership.voterSets()) {
             sizeBytes += Integer.BYTES + set.voters().size() * VOTER_BYTES;
+        }
+        if (membership.clusterVersion() >= VersionRange.VERSION_4) {
+            sizeBytes += Integer.BYTES;
+            for (FormerMember member : membership.formerMembers()) {
+                sizeBytes += 1 + Buffers.getSizeBytes(member.name());
+            }
         }
         return sizeBytes + getMembersSizeBytes(membership.members()) + getMembersSizeBytes(membership.removedMembers());
     }

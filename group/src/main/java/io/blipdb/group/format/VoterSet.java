@@ -1,8 +1,7 @@
 package io.blipdb.group.format;
 
-import java.util.Comparator;
-
 import io.blipdb.group.Member;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;

@@ -70,7 +70,9 @@ public final class MembershipPlanner {
             return membership.withVoterSets(List.of(current));
         }
         if (membership.clusterVersion() < VersionRange.SUPPORTED.newest() && peers.isNewestVersionSupported()) {
-            return membership.withClusterVersion(VersionRange.SUPPORTED.newest());
+            return membership
+                    .withInferredFormerMembers(context.config().members())
+                    .withClusterVersion(VersionRange.SUPPORTED.newest());
         }
         VoterSet planned = voterPlanner.planVoters(membership);
         if (!planned.equals(current)) {

@@ -1,6 +1,7 @@
 package io.blipdb.group.membership;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.format.FormerMember;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.VoterSet;
@@ -128,6 +129,16 @@ public final class Reconfigurer {
                     .anyMatch(member ->
                             member.id() == existing.id() && !member.name().equals(existing.name()))) {
                 return "member id %d is still in use by %s".formatted(existing.id(), existing.name());
+            }
+        }
+        for (FormerMember former : membership.formerMembers()) {
+            if (!former.name().equals(FormerMember.UNKNOWN_NAME)
+                    && members.stream()
+                            .anyMatch(member ->
+                                    member.id() == former.id() && !member.name().equals(former.name()))) {
+                return ("member id %d was issued to %s, and ids are not reused; give the new member an unused id in its"
+                                + " blipdb.toml, in members.toml and in --id")
+                        .formatted(former.id(), former.name());
             }
         }
         return null;

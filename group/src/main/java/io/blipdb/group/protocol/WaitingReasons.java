@@ -1,5 +1,6 @@
 package io.blipdb.group.protocol;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -56,6 +57,19 @@ final class WaitingReasons {
     }
 
     private String describeMissingQuorum() {
+        Membership membership = context.replica().getMembership();
+        String unlogged = listNames(peer -> !isPresent(peer)
+                && membership.listAllMembers().stream().noneMatch(member -> member.id() == peer.getId()));
+        boolean mayBeRemoved = !unlogged.isEmpty()
+                && membership.clusterVersion() < VersionRange.VERSION_4
+                && membership.configurationVersion() > 0;
+        return describeAbsentMembers()
+                + (mayBeRemoved
+                        ? "; if %s was removed, delete its table from blipdb.toml and restart".formatted(unlogged)
+                        : "");
+    }
+
+    private String describeAbsentMembers() {
         String absent = listNames(peer -> !isPresent(peer));
         Membership membership = context.replica().getMembership();
         if (membership.clusterId() == Membership.NO_CLUSTER) {

@@ -125,7 +125,7 @@ public final class Peers {
 
     /**
      * Returns whether the votes may be assigned anew, and {@code condition} holds for every member that has one. Members
-     * that only the configuration file lists count too, because a copied log may predate their addition.
+     * that only the configuration file lists count too unless they were removed, because a copied log may predate their addition.
      */
     public boolean isUnanimous(Predicate<Peer> condition) {
         Membership membership = replica.getMembership();
@@ -196,13 +196,26 @@ public final class Peers {
         }
     }
 
+    /**
+     * The log decides who is a member, and the file supplies addresses. Until the log is known to be current, members
+     * that it has never had count too, because it may predate their addition.
+     */
     private Map<Integer, Member> mergeMembers(Membership membership) {
         Map<Integer, Member> merged = new TreeMap<>();
         membership.listAllMembers().forEach(member -> merged.put(member.id(), member));
-        for (Member configured : config.members()) {
-            Member logged = merged.get(configured.id());
-            if (!logCurrent || (logged != null && logged.name().equals(configured.name()))) {
-                merged.put(configured.id(), configured);
+        // Releases up to 0.2.0 reused ids, so a newcomer may replay entries in which they have other names.
+        boolean isFileNewer = !logCurrent
+                && config.members().stream()
+                        .filter(listed -> listed.id() == config.localId())
+                        .noneMatch(local -> merged.values().stream()
+                                .anyMatch(logged -> logged.name().equals(local.name())));
+        for (Member listed : config.members()) {
+            Member logged = merged.get(listed.id());
+            boolean isAccepted = logged == null
+                    ? !logCurrent && !membership.isFormerMember(listed.id())
+                    : logged.name().equals(listed.name());
+            if (isAccepted || isFileNewer) {
+                merged.put(listed.id(), listed);
             }
         }
         return merged;

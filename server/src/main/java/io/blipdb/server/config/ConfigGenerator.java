@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
-import io.blipdb.group.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,14 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one relocatable directory of configuration and credentials for each member. */
 public final class ConfigGenerator {
-    /** Lists the members generated so far, since their directories may have been moved to their hosts. */
-    private static final String MEMBERS_FILE_NAME = "members.toml";
-
     private ConfigGenerator() {}
 
     /**
@@ -44,7 +39,7 @@ public final class ConfigGenerator {
         SecretFiles.writeSecret(
                 new CredentialFiles(outputDirectory).getEncryptionKeyFile(), SecretFiles.generateSecret());
         CertificateAuthority authority = CertificateAuthority.create(outputDirectory);
-        Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
+        new MembersFile(outputDirectory).writeMembers(members);
         for (MemberConfig member : members) {
             writeMemberDirectory(outputDirectory, authority, member, formatConfig(member, members, settings));
             new FoundingPermit(outputDirectory.resolve(member.name())).issue(Instant.now());
@@ -55,8 +50,9 @@ public final class ConfigGenerator {
     public static MemberConfig generateMember(Path outputDirectory, String specification, @Nullable String replacedName)
             throws IOException {
         checkNoRotation(outputDirectory);
-        List<MemberConfig> members = new ArrayList<>(readMembers(outputDirectory));
-        MemberConfig added = MemberSpecification.parseMember(findNextId(members), specification);
+        MembersFile membersFile = new MembersFile(outputDirectory);
+        List<MemberConfig> members = new ArrayList<>(membersFile.readMembers());
+        MemberConfig added = MemberSpecification.parseMember(membersFile.findNextId(), specification);
         checkArgument(
                 replacedName == null || members.removeIf(member -> member.name().equals(replacedName)),
                 "no member named '%s' in %s",
@@ -74,7 +70,7 @@ public final class ConfigGenerator {
                 CertificateAuthority.load(outputDirectory),
                 added,
                 formatConfig(added, members, Map.of()));
-        Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
+        membersFile.writeMembers(members);
         return added;
     }
 
@@ -90,19 +86,7 @@ public final class ConfigGenerator {
     }
 
     static List<MemberConfig> readMembers(Path outputDirectory) throws IOException {
-        Path file = outputDirectory.resolve(MEMBERS_FILE_NAME);
-        checkArgument(Files.exists(file), "%s is not an output directory of config generate", outputDirectory);
-        return ConfigReader.readMembers(file);
-    }
-
-    /** Continues after the newest member's id, so that the id of a replaced member is reused as late as possible. */
-    private static int findNextId(List<MemberConfig> members) {
-        return IntStream.range(1, Member.ID_LIMIT)
-                .map(offset -> (members.getLast().id() + offset) % Member.ID_LIMIT)
-                .filter(id -> members.stream().noneMatch(member -> member.id() == id))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "all member ids are in use; delete the removed members from " + MEMBERS_FILE_NAME));
+        return new MembersFile(outputDirectory).readMembers();
     }
 
     private static void checkAbsent(Path outputDirectory, MemberConfig member) {

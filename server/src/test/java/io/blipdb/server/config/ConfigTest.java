@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.group.StartMode;
+import io.blipdb.storage.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -132,6 +133,33 @@ class ConfigTest {
         assertThat(ConfigReader.readConfig(ConfigGenerator.getConfigFile(directory, "d"))
                         .members())
                 .containsExactly(MEMBERS.get(0), MEMBERS.get(1), added);
+    }
+
+    @Test
+    void idOfARemovedMemberIsNotIssuedAgain() throws IOException {
+        Directories.deleteRecursively(directory.resolve("c"));
+        deleteLastMemberTable();
+        assertThat(ConfigGenerator.generateMember(directory, "d=host", null).id())
+                .isEqualTo(3);
+
+        Directories.deleteRecursively(directory.resolve("d"));
+        deleteLastMemberTable();
+        assertThat(ConfigGenerator.generateMember(directory, "e=host", null).id())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void idsOfAnEarlierReleaseContinueAfterThoseThatTheMembersFilesList() throws IOException {
+        Files.writeString(directory.resolve("members.toml"), ConfigGenerator.formatMembers(MEMBERS.subList(0, 2)));
+
+        assertThat(ConfigGenerator.generateMember(directory, "d=host", null).id())
+                .isEqualTo(3);
+    }
+
+    private void deleteLastMemberTable() throws IOException {
+        Path file = directory.resolve("members.toml");
+        String text = Files.readString(file);
+        Files.writeString(file, text.substring(0, text.lastIndexOf("[[member]]")));
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.blipdb.group.transport.tcp;
 
-import java.util.regex.Pattern;
-
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.repair.RepairHandler;
@@ -12,6 +10,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,8 @@ final class PeerLink {
     void setAddress(@Nullable PeerAddress address) {
         this.address = address;
         connections.stream()
-                .filter(connection -> !findNameMismatch(connection.getPeerSubject()).isEmpty())
+                .filter(connection ->
+                        !findNameMismatch(connection.getPeerSubject()).isEmpty())
                 .forEach(Connection::close);
     }
 
@@ -180,11 +180,14 @@ final class PeerLink {
 
     private String findNameMismatch(String subject) {
         if (address == null) {
-            return MEMBER_SUBJECT.matcher(subject).matches() ? "" : "the certificate for " + subject + " is no member's";
+            return MEMBER_SUBJECT.matcher(subject).matches()
+                    ? ""
+                    : "the certificate for " + subject + " is no member's";
         }
         return subject.equals("CN=" + address.name())
                 ? ""
-                : "member id " + neighborId + " belongs to " + address.name() + ", but the certificate is for " + subject;
+                : "member id " + neighborId + " belongs to " + address.name() + ", but the certificate is for "
+                        + subject;
     }
 
     private void sendHandshake(Channel channel, String rejection) {

@@ -123,7 +123,8 @@ public final class ScenarioRunner {
                 for (int nodeIndex : nodes) {
                     disks.deleteWitness(nodeIndex);
                 }
-                resumeWith(nodes.reversed().subList(0, Math.max(quorumSize, nodeCount % 2 == 0 ? nodeCount - 1 : nodeCount)));
+                resumeWith(nodes.reversed()
+                        .subList(0, Math.max(quorumSize, nodeCount % 2 == 0 ? nodeCount - 1 : nodeCount)));
             }
             case ROLLED_BACK_QUORUM_MEMBER ->
                 replaceQuorumMember(nodes, nodeIndex -> {

@@ -1,15 +1,8 @@
 package io.blipdb.testkit.simulation.fault;
 
-import com.google.common.collect.Maps;
-
-import java.util.Map;
-
-import java.util.Collections;
-
-import java.util.ArrayList;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
@@ -17,8 +10,11 @@ import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -98,7 +94,8 @@ final class DiskFaults {
      * peer remembers either.
      */
     private Runnable rollBackLater(List<SimulatedNode> candidates, List<SimulatedNode> stoppedNodes) {
-        Map<SimulatedNode, NodeStorage> snapshots = Maps.toMap(candidates, node -> node.getStorage().snapshotVolume());
+        Map<SimulatedNode, NodeStorage> snapshots =
+                Maps.toMap(candidates, node -> node.getStorage().snapshotVolume());
         return () -> {
             if (candidates.stream().noneMatch(node -> budget.toleratesOldCopyOf(node.getId()))) {
                 return;

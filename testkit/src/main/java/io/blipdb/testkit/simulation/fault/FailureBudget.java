@@ -1,11 +1,6 @@
 package io.blipdb.testkit.simulation.fault;
 
 import com.google.common.collect.Sets;
-
-import java.util.stream.Collectors;
-
-import java.util.stream.Stream;
-
 import io.blipdb.group.Member;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
@@ -16,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides which failures stay within the fault model, over the configuration in force and all that may follow. */
 public final class FailureBudget {
@@ -56,7 +53,8 @@ public final class FailureBudget {
                 .collect(Collectors.toSet());
         return Sets.powerSet(rebooted).stream()
                 .filter(subset -> subset.size() == 1
-                        || (!subset.isEmpty() && 2 * subset.size() < set.voters().size()));
+                        || (!subset.isEmpty()
+                                && 2 * subset.size() < set.voters().size()));
     }
 
     /**

@@ -1,0 +1,87 @@
+package io.blipdb.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.group.Member;
+import io.blipdb.group.StartMode;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Removed members, which the configuration files of the others still list. */
+class SimulatedRemovalTest {
+    @Test
+    void soleMemberResumesAfterARebootWithoutTheRemovedOne() {
+        try (var test = new ScriptedCluster(2)) {
+            removeLastMember(test);
+            test.cluster.getNode(0).losePower();
+            test.cluster.startNode(test.cluster.getNode(0));
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void movedClusterResumesWithoutTheRemovedMember() {
+        try (var test = new ScriptedCluster(4)) {
+            removeLastMember(test);
+            List<SimulatedNode> nodes = test.getNodes(0, 1, 2);
+            nodes.forEach(node -> node.replaceStorage(node.getStorage().copyFiles(test.scheduler.getRandom())));
+            nodes.forEach(test.cluster::startNode);
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void idOfARemovedMemberIsRefusedForAnotherName() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            removeLastMember(test);
+            members.set(2, new Member(2, "other", "simulated", 2, "zone1", 1));
+
+            assertThat(changeMembers(test, members).exceptionNow())
+                    .hasMessageContaining("member id 2 was issued to node2");
+        }
+    }
+
+    @Test
+    void removedMemberCanBeAddedAgain() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> members = test.cluster.findConfiguredMembers();
+            removeLastMember(test);
+            test.simulation.startAllNodes();
+
+            assertThat(changeMembers(test, members)).isCompleted();
+            test.cluster.getNode(0).kill();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void fileDoesNotRenameAMemberOfTheLog() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> listed = new ArrayList<>(test.cluster.findConfiguredMembers());
+            listed.set(2, new Member(2, "removed", "simulated", 2, "zone1", 1));
+            test.cluster.getNodes().forEach(SimulatedNode::kill);
+            test.cluster.startNode(test.cluster.getNode(0), listed, StartMode.JOIN);
+            test.runForMillis(3000);
+
+            assertThat(test.cluster.getNode(0).getStatus().waitingReason()).startsWith("waiting for node1, node2,");
+        }
+    }
+
+    private static void removeLastMember(ScriptedCluster test) {
+        List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+        Member removed = members.removeLast();
+        assertThat(changeMembers(test, members)).isCompleted();
+        test.cluster.getNode(removed.id()).kill();
+        test.simulation.awaitCommits();
+    }
+
+    private static CompletableFuture<Void> changeMembers(ScriptedCluster test, List<Member> members) {
+        CompletableFuture<Void> result = test.cluster.changeMembers(test.cluster.getNode(0), members);
+        test.simulation.awaitCondition("the change is answered", result::isDone);
+        return result;
+    }
+}
