@@ -47,6 +47,14 @@ public final class AccessControl {
         };
     }
 
+    /** Reports {@code privilege} as missing unless {@code account} has some privilege on the table or a column of it. */
+    public static void checkAnyPrivilege(Account account, Privilege privilege, String database, String table) {
+        if (!account.canAccessTable(database, table)
+                && account.listColumnScopes(new PrivilegeScope(database, table)).isEmpty()) {
+            checkPrivilege(account, RequiredPrivilege.ofTable(privilege, database, table));
+        }
+    }
+
     /** Checks that {@code grantor} may grant or revoke {@code privileges} on {@code scope}. */
     public static void checkGrantable(Account grantor, Set<Privilege> privileges, PrivilegeScope scope) {
         for (Privilege privilege : Sets.union(privileges, Set.of(Privilege.GRANT_OPTION))) {

@@ -93,15 +93,18 @@ public record Account(
     public boolean canAccessDatabase(String database) {
         return grants.stream()
                 .filter(grant -> grant.scope().matchesDatabase(database))
-                .anyMatch(grant -> hasPrivilegeOfLevel(grant, Privilege.Level.DATABASE));
+                .flatMap(grant -> grant.privileges().stream())
+                .anyMatch(privilege -> privilege.isGrantableAt(Privilege.Level.DATABASE));
     }
 
-    /** Returns whether the account holds a privilege on the table, which makes its definition visible. */
+    /** Returns whether the account holds a privilege on the table, other than GRANT OPTION. It then sees the definition. */
     public boolean canAccessTable(String database, String table) {
         PrivilegeScope object = new PrivilegeScope(database, table);
         return grants.stream()
                 .filter(grant -> grant.scope().containsScope(object))
-                .anyMatch(grant -> hasPrivilegeOfLevel(grant, Privilege.Level.TABLE));
+                .flatMap(grant -> grant.privileges().stream())
+                .anyMatch(privilege ->
+                        privilege != Privilege.GRANT_OPTION && privilege.isGrantableAt(Privilege.Level.TABLE));
     }
 
     /** Returns the scopes of the account's grants on single columns of {@code table}. */
@@ -161,6 +164,13 @@ public record Account(
                 .orElse(null);
     }
 
+    public List<AccountName> listDefaultRoles() {
+        return roles.stream()
+                .filter(RoleGrant::activeByDefault)
+                .map(RoleGrant::role)
+                .toList();
+    }
+
     public Account withRole(RoleGrant grant) {
         return withGrants(
                 grants,
@@ -173,9 +183,5 @@ public record Account(
         return withGrants(
                 grants,
                 roles.stream().filter(grant -> !grant.role().equals(role)).toList());
-    }
-
-    private static boolean hasPrivilegeOfLevel(Grant grant, Privilege.Level level) {
-        return grant.privileges().stream().anyMatch(privilege -> privilege.isGrantableAt(level));
     }
 }

@@ -8,6 +8,7 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -49,19 +50,9 @@ final class CreateViewStatement {
         if (replaces) {
             context.authorizeTable(statement.name(), Privilege.DROP);
         }
-        String defaultDatabase = requireNonNullElse(context.names().defaultDatabase(), name.database());
-        View view = new View(
-                name,
-                queryText,
-                defaultDatabase,
-                getColumnNames(),
-                queryColumnNames,
-                statement.algorithm(),
-                authorizeDefiner(context),
-                statement.invokerSecurity(),
-                statement.checkOption(),
-                collation);
+        List<String> columnNames = getColumnNames();
         context.executeEdit(editor -> {
+            View view = createView(name, columnNames, editor, context);
             if (replaces && editor.findTable(name) != null) {
                 throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");
             }
@@ -74,6 +65,30 @@ final class CreateViewStatement {
             editor.putView(view);
             context.logStatement(editor, () -> CreateStatementText.formatViewReplacement(view));
         });
+    }
+
+    /** ALTER VIEW keeps the algorithm, definer and security that it does not specify. */
+    private View createView(
+            QualifiedName name, List<String> columnNames, CatalogEditor editor, DefinitionContext context) {
+        View altered = statement.mode() == SchemaStatement.ViewMode.ALTER ? editor.findView(name) : null;
+        AccountName definer = altered == null || statement.hasDefinerClause()
+                ? context.resolveAccount(statement.definer())
+                : altered.definer();
+        return new View(
+                name,
+                queryText,
+                requireNonNullElse(context.names().defaultDatabase(), name.database()),
+                columnNames,
+                queryColumnNames,
+                altered != null && statement.algorithm().equals("UNDEFINED")
+                        ? altered.algorithm()
+                        : statement.algorithm(),
+                authorizeDefiner(definer, editor, context),
+                (altered == null || statement.hasSecurityClause())
+                        ? statement.invokerSecurity()
+                        : altered.invokerSecurity(),
+                statement.checkOption(),
+                collation);
     }
 
     private List<String> getColumnNames() {
@@ -94,15 +109,14 @@ final class CreateViewStatement {
     }
 
     /** A view reads with the privileges of its definer, so only an administrator may name another account. */
-    private AccountName authorizeDefiner(DefinitionContext context) {
-        AccountName definer = context.resolveAccount(statement.definer());
+    private static AccountName authorizeDefiner(AccountName definer, CatalogEditor editor, DefinitionContext context) {
         if (!definer.equals(context.getAccount().name())) {
             AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.SUPER));
         }
         // Dumps name root@localhost, which a cluster does not have. A client of that name would log in as root@%.
         AccountName anyHostDefiner = new AccountName(definer.user(), "%");
-        boolean isAliasOfCreator = anyHostDefiner.equals(context.getAccount().name())
-                && context.computeEdit(editor -> editor.findAccount(definer) == null);
+        boolean isAliasOfCreator =
+                anyHostDefiner.equals(context.getAccount().name()) && editor.findAccount(definer) == null;
         return isAliasOfCreator ? anyHostDefiner : definer;
     }
 }

@@ -103,10 +103,13 @@ final class GrantStatements {
         if (!selectColumns.isEmpty() && scope.table() == null) {
             throw new SqlException(ErrorCode.ILLEGAL_GRANT_FOR_TABLE);
         }
-        AccessControl.checkGrantable(
-                context.getAccount(),
-                selectColumns.isEmpty() ? privileges : Sets.union(privileges, Set.of(Privilege.SELECT)),
-                scope);
+        AccessControl.checkGrantable(context.getAccount(), privileges, scope);
+        if (!selectColumns.isEmpty()) {
+            AccessControl.checkPrivilege(
+                    context.getAccount(),
+                    RequiredPrivilege.ofColumnRead(
+                            requireNonNull(scope.database()), requireNonNull(scope.table()), selectColumns));
+        }
     }
 
     private static PrivilegeScope resolveColumn(CatalogEditor editor, PrivilegeScope table, String name) {

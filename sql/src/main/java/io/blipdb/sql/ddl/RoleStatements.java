@@ -15,6 +15,7 @@ import io.blipdb.sql.parser.tree.RoleSelection;
 import io.blipdb.sql.parser.tree.UserName;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** GRANT and REVOKE of roles, and SET DEFAULT ROLE. */
@@ -57,7 +58,7 @@ public final class RoleStatements {
     /** Grants a role. An account that already holds it keeps its options. */
     static void addRole(CatalogEditor editor, DefinitionContext context, @Nullable UserName user, RoleGrant grant) {
         Account role = authorizeRole(editor, context, grant.role());
-        Account account = getAccount(editor, context.resolveAccount(user));
+        Account account = authorizeGrantee(editor, context, user);
         if (role.name().equals(account.name())
                 || editor.getAccounts().findReachableRoles(role).containsKey(account.name())) {
             throw new SqlException(ErrorCode.ROLE_GRANTED_TO_ITSELF, account.name(), role.name());
@@ -73,8 +74,7 @@ public final class RoleStatements {
                 AccountName roleName = authorizeRole(editor, context, context.resolveAccount(role))
                         .name();
                 for (UserName user : statement.users()) {
-                    editor.putAccount(
-                            getAccount(editor, context.resolveAccount(user)).withoutRole(roleName));
+                    editor.putAccount(authorizeGrantee(editor, context, user).withoutRole(roleName));
                 }
             }
         });
@@ -101,13 +101,23 @@ public final class RoleStatements {
         });
     }
 
-    /** Granting or revoking a role needs its ADMIN OPTION, or SUPER. */
+    /** Granting or revoking a role needs its ADMIN OPTION, directly or through an active role, or SUPER. */
     private static Account authorizeRole(CatalogEditor editor, DefinitionContext context, AccountName role) {
-        RoleGrant held = getAccount(editor, context.getAccount().name()).findRole(role);
-        if (held == null || !held.adminOption()) {
+        boolean hasAdminOption = Stream.concat(
+                        Stream.of(getAccount(editor, context.getAccount().name())),
+                        editor.getAccounts().findReachableRoles(context.getAccount()).values().stream())
+                .flatMap(holder -> holder.roles().stream())
+                .anyMatch(held -> held.role().equals(role) && held.adminOption());
+        if (!hasAdminOption) {
             AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.SUPER));
         }
         return getAccount(editor, role);
+    }
+
+    private static Account authorizeGrantee(CatalogEditor editor, DefinitionContext context, @Nullable UserName user) {
+        Account account = getAccount(editor, context.resolveAccount(user));
+        context.checkManageable(editor, account);
+        return account;
     }
 
     private static Account getAccount(CatalogEditor editor, AccountName name) {

@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 /** Makes the text of a view's query independent of later columns of its tables and of the default database. */
 final class ViewNormalizer extends ViewDescriber {
     private final QueryRewriter rewriter;
+    private final PlanningContext planning;
     private final Collation collation;
     private final @Nullable String viewDatabase;
 
     ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning) {
         super(planning.getCatalog(), planning.getTransactionManager(), planning.getDefaultDatabase(), _ -> {});
+        this.planning = planning;
         rewriter = new QueryRewriter(statement.queryText());
         viewDatabase = statement.name().database();
         collation = planning.getConnectionCollation();
@@ -51,6 +53,7 @@ final class ViewNormalizer extends ViewDescriber {
     /** Tables of the view's own database stay unqualified, so that a dump can be restored under another name. */
     @Override
     public void recordTableName(TableName name, QualifiedName resolvedName) {
+        planning.recordTableName(name, resolvedName);
         if (getCatalog().findTemporaryTable(resolvedName) != null) {
             throw new SqlException(ErrorCode.VIEW_SELECT_TMPTABLE, name.name());
         }

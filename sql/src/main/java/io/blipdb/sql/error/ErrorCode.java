@@ -258,6 +258,8 @@ public enum ErrorCode {
             3057,
             "42000",
             "Incorrect user-level lock name '%s'. The name is empty, NULL, or can not be expressed in the current character-set."),
+    REPLACE_INACCESSIBLE_ROWS(
+            3059, "HY000", "REPLACE cannot be executed as it requires deleting rows that are not in the view"),
     ILLEGAL_USER_VAR(3061, "42000", "User variable name '%s' is illegal"),
     INCORRECT_TYPE(3064, "HY000", "Incorrect type for argument %s in function %s."),
     FIELD_IN_ORDER_NOT_SELECT(

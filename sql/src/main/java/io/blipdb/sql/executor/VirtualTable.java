@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.account.RequiredPrivilege;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,10 @@ public interface VirtualTable {
      */
     boolean isLocal();
 
-    /** Returns the rows that the session's account may see; the planner requires no privilege for the table. */
+    /** Returns null if every account may query the table. */
+    @Nullable
+    RequiredPrivilege findRequiredPrivilege();
+
+    /** Returns the rows that the session's account may see. */
     List<@Nullable Object[]> getRows(StatementContext context);
 }

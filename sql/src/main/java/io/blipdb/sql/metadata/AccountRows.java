@@ -2,7 +2,6 @@ package io.blipdb.sql.metadata;
 
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 
-import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Grant;
 import io.blipdb.sql.account.Privilege;
@@ -22,8 +21,6 @@ final class AccountRows {
     private AccountRows() {}
 
     static void addUsers(MetadataSource source, RowList rows) {
-        AccessControl.checkPrivilege(
-                source.getAccount(), RequiredPrivilege.ofTable(Privilege.SELECT, Database.MYSQL, "user"));
         for (Account account : source.catalog().getAccounts().getAll()) {
             rows.addRow(
                     account.name().host(),

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -70,6 +71,13 @@ public final class SystemTables {
             @Override
             public boolean isLocal() {
                 return localProducer != null;
+            }
+
+            @Override
+            public @Nullable RequiredPrivilege findRequiredPrivilege() {
+                return name.database().equals(Database.MYSQL)
+                        ? RequiredPrivilege.ofTable(Privilege.SELECT, name.database(), name.name())
+                        : null;
             }
 
             @Override

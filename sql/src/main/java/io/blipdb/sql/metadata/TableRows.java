@@ -62,11 +62,13 @@ final class TableRows {
     static void addViews(MetadataSource source, RowList rows) {
         for (View view : source.getViews()) {
             QualifiedName name = view.name();
+            boolean showsDefinition = view.definer().equals(source.getAccount().name())
+                    || (source.hasPrivilege(Privilege.SHOW_VIEW, name) && source.hasPrivilege(Privilege.SELECT, name));
             rows.addRow(
                     CATALOG_NAME,
                     name.database(),
                     name.name(),
-                    source.hasPrivilege(Privilege.SHOW_VIEW, name) ? view.queryText() : "",
+                    showsDefinition ? view.queryText() : "",
                     Objects.requireNonNullElse(view.checkOption(), "NONE"),
                     UpdatableView.find(name, source.catalog()) != null,
                     view.definer().user() + "@" + view.definer().host(),

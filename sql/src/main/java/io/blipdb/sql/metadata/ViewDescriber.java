@@ -31,6 +31,7 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
     private final TransactionManager manager;
     private final @Nullable String defaultDatabase;
     private final Consumer<RequiredPrivilege> privilegeConsumer;
+    private final List<QualifiedName> usedTables = new ArrayList<>();
 
     public ViewDescriber(
             Catalog catalog,
@@ -117,15 +118,19 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
         throw new SqlException(ErrorCode.VIEW_SELECT_VARIABLE);
     }
 
+    @Override
+    public void recordTableUse(QualifiedName table, boolean exclusive) {
+        usedTables.add(table);
+    }
+
     /** Returns the replicated tables that {@code query} reads, also through views. */
     public static List<QualifiedName> listBaseTables(Query query, PlanningContext planning) {
-        List<QualifiedName> tables = new ArrayList<>();
-        new ViewDescriber(planning) {
-            @Override
-            public void recordTableUse(QualifiedName table, boolean exclusive) {
-                tables.add(table);
-            }
-        }.describeQuery(query);
-        return tables;
+        return new ViewDescriber(planning).listBaseTables(query);
+    }
+
+    public List<QualifiedName> listBaseTables(Query query) {
+        usedTables.clear();
+        describeQuery(query);
+        return List.copyOf(usedTables);
     }
 }

@@ -255,10 +255,12 @@ final class SchemaParser {
         String algorithm = tokens.acceptSequence("ALGORITHM", "=")
                 ? tokens.expectAny("UNDEFINED", "MERGE", "TEMPTABLE")
                 : "UNDEFINED";
-        UserName definer = tokens.acceptSequence("DEFINER", "=") ? AccountParser.parseUserOrCurrent(tokens) : null;
+        boolean hasDefinerClause = tokens.acceptSequence("DEFINER", "=");
+        UserName definer = hasDefinerClause ? AccountParser.parseUserOrCurrent(tokens) : null;
         tokens.rejectUnsupported(mode == ViewMode.ALTER ? "ALTER " : "CREATE ", UNSUPPORTED_OBJECTS);
-        boolean invokerSecurity = tokens.acceptSequence("SQL", "SECURITY")
-                && tokens.expectAny("DEFINER", "INVOKER").equals("INVOKER");
+        boolean hasSecurityClause = tokens.acceptSequence("SQL", "SECURITY");
+        boolean invokerSecurity =
+                hasSecurityClause && tokens.expectAny("DEFINER", "INVOKER").equals("INVOKER");
         if (!tokens.accept("VIEW")) {
             throw tokens.createError("expected TABLE, INDEX, VIEW, DATABASE or USER");
         }
@@ -280,7 +282,9 @@ final class SchemaParser {
                 query,
                 StoredText.formatTokens(queryTokens, tokens),
                 algorithm,
+                hasDefinerClause,
                 definer,
+                hasSecurityClause,
                 invokerSecurity,
                 checkOption);
     }

@@ -95,6 +95,7 @@ final class ExecutionContext implements CommandContext {
         Catalog latestCatalog = session.getEngine().getLocalCatalog().getLatest(control.canBlock());
         account = session.getAccount(latestCatalog);
         session.checkLocksHeld();
+        PlanPrivileges.checkPrivileges(plan, session, latestCatalog, planTransaction);
         PlanPreconditions.checkExecutable(plan, state, account, planTransaction);
         if (planTransaction != null
                 && (latestCatalog.hasTableLocks() || plan.catalogVersion() != latestCatalog.getVersion())) {

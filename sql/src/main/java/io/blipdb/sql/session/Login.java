@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountIdentity;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
@@ -11,6 +12,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,10 @@ public record Login(
 
     public record Accepted(
             AccountIdentity account,
+            List<AccountName> defaultRoles,
             int maxConnectionCount,
-            @Nullable Database database) implements Result {}
+            @Nullable Database database)
+            implements Result {}
 
     /** The client has to repeat its proof with the plugin called {@code pluginName}. */
     public record PluginMismatch(String pluginName) implements Result {}
@@ -67,6 +71,7 @@ public record Login(
         }
         return new Accepted(
                 account.getIdentity(),
+                account.listDefaultRoles(),
                 account.maxConnectionCount(),
                 database == null ? null : catalog.getDatabase(Database.normalizeName(database)));
     }

@@ -52,14 +52,16 @@ final class LoginVerifier {
         }
         AccountIdentity identity = session.getAccountIdentity();
         return barrier.thenCompose(_ -> verifyLocally(login))
-                .thenAccept(result -> {
-                    if (!(result instanceof Login.Accepted accepted
-                            && accepted.account().equals(identity))) {
-                        throw login.createCheck(client.getAddress().getAddress(), engine.getDigests())
-                                .createAccessError();
-                    }
-                    confirmLogin(login);
-                })
+                .thenAcceptAsync(
+                        result -> {
+                            if (!(result instanceof Login.Accepted accepted
+                                    && accepted.account().equals(identity))) {
+                                throw login.createCheck(client.getAddress().getAddress(), engine.getDigests())
+                                        .createAccessError();
+                            }
+                            confirmLogin(login, accepted);
+                        },
+                        client::runOnEventLoop)
                 .whenComplete((_, failure) -> {
                     if (failure != null && Failures.unwrap(failure) instanceof SqlException error) {
                         client.runOnEventLoop(() -> session.closeWithError(error));
@@ -73,8 +75,9 @@ final class LoginVerifier {
 
     /** Has no effect if another login has followed {@code login}. */
     @SuppressWarnings("ReferenceEquality")
-    private synchronized void confirmLogin(Login login) {
+    private synchronized void confirmLogin(Login login, Login.Accepted accepted) {
         if (unconfirmedLogin == login) {
+            session.confirmRoles(accepted.defaultRoles());
             unconfirmedLogin = null;
         }
     }

@@ -1,7 +1,6 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
@@ -13,13 +12,12 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import org.jspecify.annotations.Nullable;
 
-/** What each execution of a shared plan requires of its session: privileges, write access and unchanged names. */
+/** What each execution of a shared plan requires of its session, besides privileges: write access and unchanged names. */
 final class PlanPreconditions {
     private PlanPreconditions() {}
 
     static void checkExecutable(Plan plan, SessionState state, Account account, @Nullable Transaction transaction) {
-        AccessControl.checkPrivileges(account, plan.requiredPrivileges());
-        if (plan.changesData()) {
+        if (plan.needsWriteAccess()) {
             checkWritable(state, account);
         }
         if (transaction != null

@@ -341,17 +341,26 @@ public final class Session implements AutoCloseable {
 
     /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
-        if (account == null || accountCatalogVersion != catalog.getVersion()) {
+        Account effective = account;
+        if (effective == null || accountCatalogVersion != catalog.getVersion()) {
             Account stored = requireNonNullElse(
                     catalog.getAccounts().findAccount(accountIdentity),
                     new Account(accountIdentity, Credential.NO_PASSWORD, true));
-            account = catalog.getAccounts().activateRoles(stored, this::isRoleActive);
+            effective = catalog.getAccounts().activateRoles(stored, this::isRoleActive);
+            account = effective;
             accountCatalogVersion = catalog.getVersion();
         }
-        return account;
+        return effective;
     }
 
-    /** Activates {@code roles}, or the default roles if that is null. */
+    /** Activates the default roles of a login that has been confirmed, if the outdated accounts had others. */
+    void confirmRoles(List<AccountName> defaultRoles) {
+        if (!defaultRoles.equals(selectedRoles)) {
+            setActiveRoles(defaultRoles);
+        }
+    }
+
+    /** Activates {@code roles}. With null, the session follows the default roles of its account. */
     void setActiveRoles(@Nullable List<AccountName> roles) {
         selectedRoles = roles;
         onSettingsChanged();
@@ -436,9 +445,7 @@ public final class Session implements AutoCloseable {
     /** The answer to a preparation describes tables and depends on privileges, so it needs a read barrier like a query. */
     private CompletableFuture<PreparedStatement> confirmPreparation(String sql, PreparedStatement statement) {
         Plan plan = statement.getInitialPlan();
-        boolean hasCurrentSnapshot = state.getTransaction().hasSnapshot()
-                && engine.getTransactionManager().isPrimary();
-        if (hasCurrentSnapshot || !(plan.usesTransaction() || plan.readsCatalogWithoutSnapshot())) {
+        if (!plan.usesTransaction() && !plan.readsCatalogWithoutSnapshot()) {
             return CompletableFuture.completedFuture(statement);
         }
         return logins.refreshCatalog()
@@ -488,7 +495,7 @@ public final class Session implements AutoCloseable {
     private void acceptLogin(Login login, Login.Accepted accepted) {
         setAccountIdentity(accepted.account(), accepted.maxConnectionCount());
         userLocks.abandonLocks();
-        setActiveRoles(null);
+        setActiveRoles(accepted.defaultRoles());
         loginCollation = login.collation();
         replaceState(accepted.database());
         if (login.interactive()) {

@@ -1,9 +1,12 @@
 package io.blipdb.sql.binder.table;
 
 import com.google.common.collect.Iterables;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.binder.DefinerFunctions;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of a table definition to rows of that table, independently of any session. */
 public final class TableExpressions {
@@ -46,11 +50,20 @@ public final class TableExpressions {
     }
 
     public static Expression bindNode(ExpressionNode root, List<Column> columns) {
-        return bindNode(root, columns, Collation.DEFAULT);
+        return bindNode(root, columns, Collation.DEFAULT, null);
     }
 
-    public static Expression bindNode(ExpressionNode root, List<Column> columns, Collation literalCollation) {
-        Scope scope = node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null;
+    /** Binds the {@code condition} of {@code view} to rows of its base table. */
+    public static Expression bindViewCondition(ExpressionNode condition, View view, List<Column> columns) {
+        return bindNode(
+                condition, columns, view.getReportedCollation(), view.invokerSecurity() ? null : view.definer());
+    }
+
+    private static Expression bindNode(
+            ExpressionNode root, List<Column> columns, Collation literalCollation, @Nullable AccountName definer) {
+        Scope scope = node -> node instanceof ColumnReference column
+                ? bindColumn(column.name(), columns)
+                : DefinerFunctions.bindCall(node, definer);
         return new ExpressionBinder(new SessionlessBindingContext(), scope, literalCollation).bind(root);
     }
 

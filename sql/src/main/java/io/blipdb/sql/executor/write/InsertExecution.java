@@ -114,6 +114,7 @@ final class InsertExecution {
      * it updates in place if no other unique index can conflict and no foreign key would notice a deletion.
      */
     private boolean replaceDuplicate(KeyConflict conflict, StoredRow existing, @Nullable Object[] row) {
+        writer.getRules().checkReplaceable(existing.values(), context);
         List<Index> indexes = writer.getTable().getIndexes();
         int nextIndex = indexes.indexOf(conflict.index().getIndex()) + 1;
         if (writer.isReferenced()

@@ -75,7 +75,9 @@ public sealed interface SchemaStatement extends Statement {
             Query query,
             String queryText,
             String algorithm,
+            boolean hasDefinerClause,
             @Nullable UserName definer,
+            boolean hasSecurityClause,
             boolean invokerSecurity,
             @Nullable String checkOption)
             implements SchemaStatement {}

@@ -1,15 +1,11 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.account.Account;
-import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.write.table.WriterPlanningContext;
 import io.blipdb.sql.expression.BindingContext;
@@ -44,22 +40,16 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
             return;
         }
 
-        for (View view : views.reversed()) {
-            if (!view.invokerSecurity()) {
-                Accounts accounts = getCatalog().getAccounts();
-                Account definer = accounts.findAccount(view.definer());
-                if (definer == null
-                        || !accounts.activateRoles(definer, RoleGrant::activeByDefault)
-                                .hasPrivilege(required)) {
-                    throw new SqlException(
-                            ErrorCode.VIEW_INVALID,
-                            view.name().database(),
-                            view.name().name());
-                }
-                return;
-            }
+        if (views.stream().allMatch(View::invokerSecurity)) {
+            requirePrivilege(required);
+        } else {
+            requireViewPrivilege(ViewPrivilege.of(views, required));
         }
-        requirePrivilege(required);
+    }
+
+    /** Checks a definer's {@code privilege} in the catalog of the plan. A session checks it again on each execution. */
+    default void requireViewPrivilege(ViewPrivilege privilege) {
+        privilege.check(getCatalog().getAccounts(), null);
     }
 
     default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {

@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.query;
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.binder.DefinerFunctions;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
@@ -16,7 +17,6 @@ import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.expression.operator.Logic;
-import io.blipdb.sql.function.SessionFunctions;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.Query;
@@ -77,6 +77,17 @@ class BlockScope implements Scope {
     /** Declares that the next expressions come from the definition of {@code view}, or with null from the statement. */
     final void setDefiningView(@Nullable View view) {
         definingView = view;
+    }
+
+    final boolean isInView() {
+        return definingView != null;
+    }
+
+    /** Returns the account that the current expressions run as, or null if that is the session's. */
+    private @Nullable AccountName findDefiner() {
+        return definingView == null || definingView.invokerSecurity()
+                ? environment.findDefiner()
+                : definingView.definer();
     }
 
     final Collation getLiteralCollation() {
@@ -156,16 +167,18 @@ class BlockScope implements Scope {
             return floatConstant;
         }
         if (node instanceof ExpressionNode.DefaultValue(ColumnReference column) && column != null) {
-            return getColumn(column).bindDefault();
+            TableColumn target = getColumn(column);
+            // The default is visible only with the privilege to read the column.
+            target.markRead();
+            return target.bindDefault();
         }
         if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
             return Logic.createIsNull(Operand.asDateTimeOrZero(bindExpression(test.operand()))
                     .map((value, _) -> value.equals(ZeroDates.DATETIME) ? null : value)
                     .expression());
         }
-        if (node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase("current_user")) {
-            AccountName definer = environment.findDefiner();
-            return definer == null ? null : SessionFunctions.createCurrentUser(definer);
+        if (node instanceof ExpressionNode.FunctionCall) {
+            return DefinerFunctions.bindCall(node, findDefiner());
         }
         if (!SubqueryBinder.isSubquery(node)) {
             return null;

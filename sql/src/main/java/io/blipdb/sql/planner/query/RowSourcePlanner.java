@@ -54,6 +54,10 @@ public final class RowSourcePlanner {
     private final Set<SourceTable> targets = new HashSet<>();
     private final Map<String, Conjunct.Operand> computedViewColumns = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private boolean hasViewOrder;
+
+    /** Whether the statement reads a column. The expressions of a view's definition do not count. */
+    private boolean readsColumns;
+
     private Scope extension = Scope.EMPTY;
 
     public RowSourcePlanner(PlanningContext context, @Nullable With with, List<TableReference> references) {
@@ -63,6 +67,7 @@ public final class RowSourcePlanner {
         this.scope = new BlockScope(queries, queries.addCommonTables(with, Environment.TOP_LEVEL)) {
             @Override
             public @Nullable Expression bindSpecial(ExpressionNode node) {
+                readsColumns |= node instanceof ExpressionNode.DefaultValue;
                 Expression special = extension.bindSpecial(node);
                 return special != null ? special : super.bindSpecial(node);
             }
@@ -71,6 +76,7 @@ public final class RowSourcePlanner {
             @Nullable
             Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
                 Conjunct.Operand computed = findComputedColumn(reference);
+                readsColumns |= computed != null || !findMatches(reference).isEmpty();
                 if (computed != null) {
                     queries.markDependencies(this, computed.dependencies());
                     return computed.expression();
@@ -105,10 +111,11 @@ public final class RowSourcePlanner {
         if (view == null) {
             return false;
         }
+        state.getContext().recordTableName(name, view.view().name());
+        scope.setDefiningView(view.view());
         TableName baseName =
                 new TableName(view.table().getDatabaseName(), view.table().getName());
         from.addReferences(List.of(new TableReference.NamedTable(baseName, view.alias(), reference.indexHints())));
-        scope.setDefiningView(view.view());
         from.addWhere(view.condition());
         hasViewOrder = view.ordered();
         for (int index = 0; index < view.columnValues().size(); index++) {
@@ -119,6 +126,7 @@ public final class RowSourcePlanner {
             }
         }
         scope.setDefiningView(null);
+        readsColumns = false;
         presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
         return true;
     }
@@ -151,6 +159,17 @@ public final class RowSourcePlanner {
             view.requirePrivilege(privilege, state.getContext());
         } else if (table != null) {
             state.getContext().requireTablePrivilege(privilege, table.getQualifiedName(), List.of());
+        }
+    }
+
+    /** What only the definition of a view reads needs SELECT on its base table, but not on the view. */
+    private void requireSelectPrivilege(SourceTable source) {
+        UpdatableView view = source.getView();
+        if (view == null || readsColumns) {
+            requirePrivilege(Privilege.SELECT, source);
+        } else {
+            state.getContext()
+                    .requireTablePrivilege(Privilege.SELECT, view.table().getQualifiedName(), List.of(view.view()));
         }
     }
 
@@ -215,8 +234,10 @@ public final class RowSourcePlanner {
                 .map(item -> new SortKey(scope.bindExpression(item.expression()), item.descending()))
                 .toList();
         for (SourceTable table : from.getTables()) {
-            if (!targets.contains(table) || ((StoredRelation) table.getRelation()).hasReadColumns()) {
-                requirePrivilege(Privilege.SELECT, table);
+            if (!targets.contains(table)
+                    || ((StoredRelation) table.getRelation()).hasReadColumns()
+                    || (table.getView() != null && readsColumns)) {
+                requireSelectPrivilege(table);
             }
         }
         RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, state.getContext());

@@ -92,7 +92,7 @@ final class TableBinder {
                             commonTable.getColumnNames()));
         }
         QualifiedName name = environment.qualifyName(table.name(), context);
-        if (environment.views().isEmpty()) {
+        if (!scope.isInView()) {
             context.recordTableName(table.name(), name);
         }
         return new NamedRelation(
@@ -126,6 +126,10 @@ final class TableBinder {
             QualifiedName name, List<TableReference.IndexHint> hints, @Nullable LockingClause locking) {
         VirtualTable virtualTable = context.findVirtualTable(name.database(), name.name());
         if (virtualTable != null) {
+            RequiredPrivilege required = virtualTable.findRequiredPrivilege();
+            if (required != null) {
+                context.requireTablePrivilege(required, name, environment.views());
+            }
             return bindVirtualTable(virtualTable);
         }
         state.markDataRead();

@@ -55,6 +55,7 @@ final class InsertPlanner {
         this.context = context;
         this.duplicateHandling = duplicateHandling;
         QualifiedName name = new NameResolver(context.getDefaultDatabase()).resolveTable(tableName);
+        context.recordTableName(tableName, name);
         UpdatableView view = UpdatableView.find(name, context.getCatalog());
         this.table = view == null ? resolveTable(name, context) : view.table();
         this.writer = TableWriters.createWriter(table, context);
@@ -68,6 +69,9 @@ final class InsertPlanner {
             }
             planner.presentAsView(view, name.name());
             writer.getRules().addCheckOption(view.view(), view.condition(), table);
+            if (duplicateHandling == DuplicateHandling.REPLACE) {
+                writer.getRules().restrictReplacement(view.view(), view.condition(), table);
+            }
         }
         planner.requirePrivilege(Privilege.INSERT, target);
     }

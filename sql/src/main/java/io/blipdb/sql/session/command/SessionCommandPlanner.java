@@ -58,7 +58,9 @@ public final class SessionCommandPlanner {
             case ReleaseSavepoint(String name) -> ofTransaction(transaction -> transaction.releaseSavepoint(name));
             case SessionStatement.SetRole(RoleSelection roles) ->
                 SessionCommand.ofLocal(context -> context.setActiveRoles(
-                        roles == null ? null : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
+                        roles == null
+                                ? context.getStoredAccount().listDefaultRoles()
+                                : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
             case Use(String database) -> planUse(database, planning);
             case Kill kill -> planKill(kill, planning);
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);

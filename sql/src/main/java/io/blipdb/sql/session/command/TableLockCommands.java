@@ -9,6 +9,8 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
@@ -43,7 +45,7 @@ final class TableLockCommands {
             return SessionCommand.afterCommit(context -> pinSnapshot(reads, context));
         }
         List<TableUse> uses = locks.stream()
-                .flatMap(lock -> findBaseTables(resolveTable(lock.table(), planning), planning).stream()
+                .flatMap(lock -> authorizeBaseTables(lock, planning).stream()
                         .map(table -> new TableUse(table, lock.write() || !hasSharedLocks)))
                 .toList();
         return SessionCommand.afterCommit(context -> acquireLocks(uses, context));
@@ -122,12 +124,27 @@ final class TableLockCommands {
         return Duration.ofSeconds(context.getState().getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
     }
 
-    /** Returns the replicated tables that a query of the table or view {@code name} reads. */
-    private static List<QualifiedName> findBaseTables(QualifiedName name, PlanningContext planning) {
-        return planning.getCatalog().findTemporaryTable(name) != null
-                ? List.of()
-                : ViewDescriber.listBaseTables(
-                        SqlParser.parseQuery("SELECT 1 FROM " + SqlQuoting.quoteName(name, null)), planning);
+    /**
+     * Returns the replicated tables that {@code lock} covers. What a view reads needs the same privileges as if the view's
+     * definer, or with invoker security the session, locked it directly.
+     */
+    private static List<QualifiedName> authorizeBaseTables(TableLock lock, PlanningContext planning) {
+        QualifiedName name = resolveTable(lock.table(), planning);
+        if (planning.getCatalog().findTemporaryTable(name) != null) {
+            return List.of();
+        }
+        List<QualifiedName> tables = new ViewDescriber(planning) {
+            @Override
+            public void requireTablePrivilege(RequiredPrivilege required, QualifiedName object, List<View> views) {
+                if (!views.isEmpty()) {
+                    planning.requireViewPrivilege(ViewPrivilege.of(views, required));
+                    planning.requireViewPrivilege(ViewPrivilege.of(
+                            views, RequiredPrivilege.ofDatabase(Privilege.LOCK_TABLES, object.database())));
+                }
+            }
+        }.listBaseTables(SqlParser.parseQuery("SELECT 1 FROM " + SqlQuoting.quoteName(name, null)));
+        tables.forEach(table -> planning.recordTableUse(table, lock.write()));
+        return tables;
     }
 
     private static QualifiedName resolveTable(TableName table, PlanningContext planning) {

@@ -4,6 +4,7 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -33,6 +34,7 @@ public record Plan(
         boolean commitsFirst,
         ResultDescription description,
         List<RequiredPrivilege> requiredPrivileges,
+        List<ViewPrivilege> viewPrivileges,
         List<byte[]> descriptorKeys,
         boolean hasLockingRead,
         List<TableUse> tableUses,
@@ -58,6 +60,7 @@ public record Plan(
                 commitsFirst,
                 description,
                 requiredPrivileges,
+                viewPrivileges,
                 descriptorKeys,
                 hasLockingRead,
                 tableUses,
@@ -100,6 +103,14 @@ public record Plan(
 
     public boolean changesData() {
         return getKind() == ExecutableStatement.Kind.WRITE || isDefinition();
+    }
+
+    /** Returns whether the statement changes data or locks it for writing, which read-only modes refuse. */
+    public boolean needsWriteAccess() {
+        return changesData()
+                || ((hasLockingRead || !usesTransaction())
+                        && !(syntax instanceof Statement.Explain)
+                        && tableUses.stream().anyMatch(TableUse::exclusive));
     }
 
     public boolean isDefinition() {

@@ -5,14 +5,17 @@ import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.ddl.online.SchemaChangeListeners;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.metadata.SystemTables;
+import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.lock.TableUse;
@@ -35,6 +38,8 @@ final class SessionPlanningContext implements PlanningContext {
     private final List<SqlType> parameterTypes;
     private final PlanRequest request;
     private final List<Supplier<RequiredPrivilege>> requiredPrivileges = new ArrayList<>();
+    private final Set<ViewPrivilege> viewPrivileges = new LinkedHashSet<>();
+    private final Set<QualifiedName> namedObjects = new LinkedHashSet<>();
     private final List<byte[]> descriptorKeys = new ArrayList<>();
     private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
@@ -55,6 +60,18 @@ final class SessionPlanningContext implements PlanningContext {
 
     List<RequiredPrivilege> getRequiredPrivileges() {
         return requiredPrivileges.stream().map(Supplier::get).distinct().toList();
+    }
+
+    List<ViewPrivilege> getViewPrivileges() {
+        return List.copyOf(viewPrivileges);
+    }
+
+    /** Returns the tables and views that the statement names, other than system tables and temporary tables. */
+    List<QualifiedName> listNamedObjects() {
+        return namedObjects.stream()
+                .filter(name ->
+                        !Database.isSystemName(name.database()) && getCatalog().findTemporaryTable(name) == null)
+                .toList();
     }
 
     boolean hasLockingRead() {
@@ -121,6 +138,17 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public void requireColumnPrivileges(QualifiedName table, Supplier<List<String>> readColumns) {
         requiredPrivileges.add(() -> RequiredPrivilege.ofColumnRead(table.database(), table.name(), readColumns.get()));
+    }
+
+    @Override
+    public void requireViewPrivilege(ViewPrivilege privilege) {
+        PlanningContext.super.requireViewPrivilege(privilege);
+        viewPrivileges.add(privilege);
+    }
+
+    @Override
+    public void recordTableName(TableName name, QualifiedName resolvedName) {
+        namedObjects.add(resolvedName);
     }
 
     @Override

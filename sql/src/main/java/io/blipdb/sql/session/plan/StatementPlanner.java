@@ -6,6 +6,8 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.AnalyzedQueryStatement;
@@ -104,6 +106,9 @@ public final class StatementPlanner {
         } catch (SqlException error) {
             // An account without access must not learn which tables and columns exist.
             AccessControl.checkPrivileges(request.account(), context.getRequiredPrivileges());
+            for (QualifiedName name : context.listNamedObjects()) {
+                AccessControl.checkAnyPrivilege(request.account(), getPrivilege(syntax), name.database(), name.name());
+            }
             throw error;
         }
         boolean isDefinition = executable.getKind() == ExecutableStatement.Kind.DEFINITION;
@@ -116,6 +121,7 @@ public final class StatementPlanner {
                 executable.commitsFirst(),
                 new ResultDescription(executable.getResultColumns()),
                 context.getRequiredPrivileges(),
+                context.getViewPrivileges(),
                 context.getDescriptorKeys(),
                 context.hasLockingRead(),
                 context.getTableUses(),
@@ -131,6 +137,16 @@ public final class StatementPlanner {
                 new WorkHistory(),
                 new PlanReservation(MemoryAccount.STATEMENT_POOL, memory.estimatePlanBytes()),
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
+    }
+
+    /** Returns the privilege that error 1142 names if {@code syntax} could not be planned. */
+    private static Privilege getPrivilege(Statement syntax) {
+        return switch (syntax) {
+            case WriteStatement.Insert _, WriteStatement.LoadData _ -> Privilege.INSERT;
+            case WriteStatement.Update _ -> Privilege.UPDATE;
+            case WriteStatement.Delete _ -> Privilege.DELETE;
+            default -> Privilege.SELECT;
+        };
     }
 
     /** An application's plans are created together. If they expired together, planning them would delay all clients. */

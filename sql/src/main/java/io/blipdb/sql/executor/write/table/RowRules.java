@@ -33,6 +33,7 @@ public final class RowRules {
     private final List<ColumnWriter> generatedColumns;
     private final List<BoundCheck> checks;
     private final @Nullable BoundCheck partitionCheck;
+    private @Nullable BoundCheck replacementCheck;
 
     public RowRules(Table table) {
         columns = IntStream.range(0, table.getColumns().size())
@@ -61,10 +62,27 @@ public final class RowRules {
     public void addCheckOption(View view, @Nullable ExpressionNode condition, Table table) {
         if (view.checkOption() != null && condition != null) {
             checks.addFirst(new BoundCheck(
-                    TableExpressions.bindNode(condition, table.getColumns(), view.getReportedCollation()),
+                    TableExpressions.bindViewCondition(condition, view, table.getColumns()),
                     true,
                     () -> new SqlException(
                             ErrorCode.VIEW_CHECK_FAILED, view.name().toString())));
+        }
+    }
+
+    /** Lets REPLACE delete only rows that satisfy the {@code condition} of {@code view}. Call it only while planning. */
+    public void restrictReplacement(View view, @Nullable ExpressionNode condition, Table table) {
+        if (condition != null) {
+            replacementCheck = new BoundCheck(
+                    TableExpressions.bindViewCondition(condition, view, table.getColumns()),
+                    true,
+                    () -> new SqlException(ErrorCode.REPLACE_INACCESSIBLE_ROWS));
+        }
+    }
+
+    /** Verifies that REPLACE may delete or overwrite {@code existingRow}. */
+    public void checkReplaceable(@Nullable Object[] existingRow, WriteContext context) {
+        if (replacementCheck != null) {
+            replacementCheck.verifyRow(existingRow, context);
         }
     }
 

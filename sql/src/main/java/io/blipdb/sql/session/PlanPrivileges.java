@@ -1,0 +1,50 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.ViewPrivilege;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.plan.Plan;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a statement has its privileges in the latest catalog, on the objects that its snapshot has. */
+final class PlanPrivileges {
+    private PlanPrivileges() {}
+
+    static void checkPrivileges(Plan plan, Session session, Catalog latestCatalog, @Nullable Transaction transaction) {
+        checkInCatalog(plan, session, latestCatalog);
+        if (transaction != null
+                && plan.catalogVersion() < latestCatalog.getVersion()
+                && readsChangedObject(plan, session, latestCatalog)) {
+            // Grants refer to names. One that is newer than the snapshot may be meant only for the new definition.
+            Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
+            try {
+                checkInCatalog(plan, session, snapshotCatalog);
+            } catch (SqlException denial) {
+                throw new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(denial);
+            }
+        }
+    }
+
+    private static void checkInCatalog(Plan plan, Session session, Catalog catalog) {
+        Account account = session.getAccount(catalog);
+        AccessControl.checkPrivileges(account, plan.requiredPrivileges());
+        for (ViewPrivilege privilege : plan.viewPrivileges()) {
+            privilege.check(catalog.getAccounts(), account);
+        }
+    }
+
+    private static boolean readsChangedObject(Plan plan, Session session, Catalog latestCatalog) {
+        List<byte[]> changedKeys = session.getEngine()
+                .getTransactionManager()
+                .findChangedCatalogKeys(plan.catalogVersion(), latestCatalog.getVersion());
+        return changedKeys == null
+                || plan.descriptorKeys().stream()
+                        .anyMatch(key -> changedKeys.stream().anyMatch(changedKey -> Arrays.equals(key, changedKey)));
+    }
+}

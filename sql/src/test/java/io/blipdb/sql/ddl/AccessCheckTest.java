@@ -1,0 +1,142 @@
+package io.blipdb.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The expected values are those of MySQL 8.4. */
+class AccessCheckTest {
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection root = database.connect();
+    private final TestConnection clerk;
+
+    AccessCheckTest() {
+        root.execute("""
+                CREATE TABLE seat (id INT PRIMARY KEY, sold INT, price INT DEFAULT 40);
+                INSERT INTO seat VALUES (1, 0, 40);
+                CREATE VIEW free AS SELECT id, price, price + 1 AS gross FROM seat WHERE sold = 0;
+                CREATE DATABASE own;
+                CREATE USER clerk, other;
+                CREATE ROLE reader, manager;
+                GRANT SELECT ON test.* TO reader;
+                GRANT ALL ON own.* TO clerk""");
+        clerk = database.connect("clerk", "", "own");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GRANT reader TO clerk WITH ADMIN OPTION; GRANT reader TO root | REVOKE reader FROM root | 1227
+            GRANT reader TO clerk WITH ADMIN OPTION | GRANT reader TO root | 1227
+            GRANT reader TO manager WITH ADMIN OPTION; GRANT manager TO clerk | GRANT reader TO other | 1227
+            GRANT reader TO manager WITH ADMIN OPTION; GRANT manager TO clerk | SET ROLE manager; GRANT reader TO other | 0
+            GRANT reader TO clerk; SET DEFAULT ROLE reader TO clerk | SELECT id FROM test.seat | 1142
+            GRANT reader TO clerk; SET DEFAULT ROLE reader TO clerk | SET ROLE DEFAULT; SELECT id FROM test.seat | 0
+            GRANT SELECT (id) ON seat TO clerk WITH GRANT OPTION | GRANT SELECT (id) ON test.seat TO other | 0
+            GRANT SELECT (id) ON seat TO clerk WITH GRANT OPTION | GRANT SELECT (price) ON test.seat TO other | 1143
+            GRANT SELECT (id) ON seat TO clerk WITH GRANT OPTION | GRANT SELECT ON test.seat TO other | 1142
+            GRANT SELECT (id) ON seat TO clerk | GRANT SELECT (id) ON test.seat TO other | 1142
+            GRANT SELECT (id) ON seat TO clerk WITH GRANT OPTION | SHOW CREATE TABLE test.seat | 1142
+            GRANT SELECT (id) ON seat TO clerk | SELECT DEFAULT(price) FROM test.seat | 1143
+            GRANT SELECT (price) ON seat TO clerk | SELECT DEFAULT(price) FROM test.seat | 0
+            GRANT ALL ON test.* TO clerk | ALTER VIEW test.free AS SELECT 1 | 1227
+            GRANT ALL ON test.* TO clerk | ALTER DEFINER = CURRENT_USER VIEW test.free AS SELECT 1 | 0
+            GRANT ALL ON test.* TO clerk | CREATE OR REPLACE VIEW test.free AS SELECT 1 | 0
+            CREATE VIEW own.login AS SELECT user FROM mysql.user | SELECT * FROM login | 0
+            CREATE DEFINER = other VIEW own.login AS SELECT user FROM mysql.user | SELECT * FROM login | 1356
+            DO 0 | CREATE VIEW login AS SELECT user FROM mysql.user | 1142
+            DO 0 | SELECT user FROM mysql.user | 1142
+            GRANT UPDATE ON free TO clerk | UPDATE test.free SET price = 5 | 0
+            GRANT DELETE ON free TO clerk | DELETE FROM test.free | 0
+            GRANT UPDATE ON free TO clerk | UPDATE test.free SET missing = 5 | 1054
+            DO 0 | INSERT test.missing VALUES (1) | 1142
+            DO 0 | INSERT test.free VALUES (1) | 1142
+            DO 0 | UPDATE test.seat SET missing = 1 | 1142
+            DO 0 | UPDATE test.free SET missing = 1 | 1142
+            DO 0 | UPDATE test.seat a JOIN test.seat b USING (missing) SET a.id = 1 | 1142
+            DO 0 | SELECT 1 FROM test.seat USE INDEX (missing) | 1142
+            DO 0 | CREATE VIEW copy AS SELECT missing FROM test.seat | 1142
+            DO 0 | INSERT own.missing VALUES (1) | 1146
+            GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | LOCK TABLES test.seat WRITE | 1290
+            GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | LOCK TABLES test.free WRITE | 1290
+            GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | LOCK TABLES test.seat READ | 0
+            GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | SELECT id FROM test.free FOR UPDATE | 1290
+            GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | SELECT id FROM test.seat FOR SHARE | 0
+            GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | EXPLAIN SELECT id FROM test.seat FOR UPDATE | 0
+            GRANT ALL ON test.* TO clerk | START TRANSACTION READ ONLY; SELECT id FROM test.seat FOR UPDATE | 1792
+            """)
+    void statementHasTheOutcomeThatMySqlGives(String preparation, String sql, int expectedError) {
+        root.execute(preparation);
+        assertThat(clerk.getErrorNumber(sql)).isEqualTo(expectedError);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DEFINER = clerk | SELECT ON test.* TO clerk | 1356
+            SQL SECURITY INVOKER | SELECT ON test.* TO clerk | 1356
+            SQL SECURITY INVOKER | LOCK TABLES ON test.* TO clerk | 1356
+            DEFINER = other | ALL ON test.* TO clerk | 1356
+            DEFINER = clerk | SELECT, LOCK TABLES ON test.* TO clerk | 0
+            SQL SECURITY INVOKER | SELECT, LOCK TABLES ON test.* TO clerk | 0
+            DEFINER = other | SELECT, LOCK TABLES ON test.* TO other | 0
+            """)
+    void lockOfAViewNeedsThePrivilegesToLockItsTables(String security, String grant, int expectedError) {
+        root.execute("CREATE VIEW own.seat AS SELECT * FROM test.seat");
+        root.execute("CREATE DEFINER = clerk VIEW own.nested AS SELECT * FROM own.seat");
+        root.execute("ALTER " + security + " VIEW own.seat AS SELECT * FROM test.seat; GRANT " + grant);
+
+        assertThat(clerk.getErrorNumber("LOCK TABLES seat WRITE")).isEqualTo(expectedError);
+        assertThat(clerk.getErrorNumber("LOCK TABLES seat READ")).isEqualTo(expectedError);
+        assertThat(clerk.getErrorNumber("LOCK TABLES nested WRITE")).isEqualTo(expectedError);
+    }
+
+    @Test
+    void writeThatReadsAColumnOfAViewNeedsSelect() {
+        root.execute("GRANT UPDATE, DELETE ON free TO clerk");
+        assertThat(new String[] {
+                    "UPDATE test.free SET price = price + 1",
+                    "UPDATE test.free SET price = gross",
+                    "UPDATE test.free SET price = DEFAULT(price)",
+                    "UPDATE test.free SET price = (SELECT price)",
+                    "UPDATE test.free SET price = 1 WHERE id = 1",
+                    "DELETE FROM test.free ORDER BY id",
+                    "DELETE FROM test.free RETURNING *"
+                })
+                .allSatisfy(sql -> assertThat(clerk.getErrorNumber(sql)).as(sql).isIn(1142, 1143));
+    }
+
+    @Test
+    void sessionKeepsTheRolesOfItsLoginUntilTheyAreRevoked() {
+        root.execute("GRANT reader TO other; SET DEFAULT ROLE reader TO other");
+        TestConnection other = database.connect("other", "", null);
+        root.execute("SET DEFAULT ROLE NONE TO other");
+        assertThat(other.getErrorNumber("SELECT id FROM test.seat")).isZero();
+
+        root.execute("REVOKE reader FROM other");
+        assertThat(other.getErrorNumber("SELECT id FROM test.seat")).isEqualTo(1142);
+    }
+
+    @Test
+    void alterViewKeepsWhatItDoesNotSpecify() {
+        root.execute("CREATE ALGORITHM = TEMPTABLE DEFINER = other SQL SECURITY INVOKER VIEW one AS SELECT 1 AS id");
+        root.execute("ALTER VIEW one AS SELECT 2 AS id");
+        assertThat(root.queryRow("SHOW CREATE VIEW one"))
+                .contains("ALGORITHM=TEMPTABLE DEFINER=`other`@`%` SQL SECURITY INVOKER");
+    }
+
+    @Test
+    void definitionOfAViewNeedsSelectBesidesShowView() {
+        String sql = "SELECT LENGTH(view_definition) > 0 FROM information_schema.views WHERE table_name = 'free'";
+        root.execute("GRANT SHOW VIEW ON free TO clerk");
+        assertThat(clerk.queryRow(sql)).isEqualTo("0");
+
+        root.execute("GRANT SELECT ON free TO clerk");
+        assertThat(clerk.queryRow(sql)).isEqualTo("1");
+    }
+}
