@@ -198,7 +198,7 @@ public final class Applier {
 
     public void onTick(Listener listener) {
         advanceStaging(listener);
-        if (isFlushNeeded || flushScheduler.isFlushDue()) {
+        if (isFlushNeeded || (flushScheduler.isFlushDue() && !locks.isTableOversized())) {
             startPacedFlush();
         }
         if (flushScheduler.reportCompletedFlushes()) {
@@ -308,7 +308,7 @@ public final class Applier {
             } else if (delivery instanceof Delivery.VersionChange change
                     && change.clusterVersion() != certifier.getClusterVersion()) {
                 certifier.setClusterVersion(change.clusterVersion());
-                locks.installTable(new byte[0], change.clusterVersion());
+                locks.applyVersion(change.clusterVersion());
             }
         }
         return sizeBytes;

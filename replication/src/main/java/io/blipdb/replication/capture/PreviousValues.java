@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The data between two published snapshots: the earlier one, and the commits that were passed on since. */
@@ -32,7 +33,7 @@ final class PreviousValues {
     private static final int MAX_READ_AHEAD_WRITE_COUNT = 256;
     private static final byte[] ABSENT = {};
 
-    private final Map<RowKey, Mutation> laterWrites = new HashMap<>();
+    private final Map<RowKey, Supplier<byte @Nullable []>> laterWrites = new HashMap<>();
     private final StoreSnapshot base;
     private final DeltaEvaluator evaluator;
     private final ChangeSink sink;
@@ -54,10 +55,9 @@ final class PreviousValues {
         sink.addCommit(writes);
         Set<RowKey> neededKeys = writes.getCount() > MAX_RETAINED_WRITE_COUNT ? listKeys(laterTasks) : null;
         for (int index = 0; index < writes.getCount() && !laterTasks.isEmpty(); index++) {
-            Mutation mutation = writes.getMutation(index);
-            var key = new RowKey(mutation.key());
+            var key = new RowKey(writes.getKey(index));
             if (neededKeys == null || neededKeys.contains(key)) {
-                laterWrites.put(key, mutation);
+                laterWrites.put(key, writes.locateValue(index));
             }
         }
     }
@@ -72,16 +72,12 @@ final class PreviousValues {
         return keys;
     }
 
-    private static byte @Nullable [] copyValue(Mutation mutation) {
-        return mutation instanceof Mutation.Put put ? put.copyValue() : null;
-    }
-
     /** The results of the guarded deltas, which are evaluated again, follow the other writes. */
     final class Writes implements CommittedWrites {
         private final long seqno;
         private final List<Mutation> mutations;
         private final List<GuardedDelta> deltas;
-        private final List<Mutation> deltaResults = new ArrayList<>();
+        private final List<Supplier<byte @Nullable []>> deltaResults = new ArrayList<>();
         /** By index; null if the value was not read ahead. */
         private final byte[] @Nullable [] baseValues;
 
@@ -101,17 +97,36 @@ final class PreviousValues {
             }
         }
 
+        /** Results beyond the limit, which cluster version 4 rejects, are computed at each use. */
         private void evaluateDeltas() {
+            long remainingBytes = GuardedDelta.computeMaxResultBytes(deltas);
             for (int index = 0; index < deltas.size(); index++) {
-                GuardedDelta delta = deltas.get(index);
-                byte[] result =
-                        GuardedDelta.applySteps(evaluator, readPreviousValue(mutations.size() + index), delta.steps());
-                deltaResults.add(new Mutation.Put(delta.key(), requireNonNull(result, "A committed delta fails")));
+                List<byte[]> steps = deltas.get(index).steps();
+                Supplier<byte @Nullable []> row = locatePreviousValue(mutations.size() + index);
+                Supplier<byte @Nullable []> evaluation = () ->
+                        requireNonNull(GuardedDelta.applySteps(evaluator, row.get(), steps), "A committed delta fails");
+                byte[] result = requireNonNull(evaluation.get());
+                remainingBytes -= result.length;
+                deltaResults.add(remainingBytes >= 0 ? result::clone : evaluation);
             }
         }
 
-        private Mutation getMutation(int index) {
-            return index < mutations.size() ? mutations.get(index) : deltaResults.get(index - mutations.size());
+        private Supplier<byte @Nullable []> locateValue(int index) {
+            if (index >= mutations.size()) {
+                return deltaResults.get(index - mutations.size());
+            }
+            return mutations.get(index) instanceof Mutation.Put put ? put::copyValue : () -> null;
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private Supplier<byte @Nullable []> locatePreviousValue(int index) {
+            byte[] key = getKey(index);
+            Supplier<byte @Nullable []> laterWrite = laterWrites.get(new RowKey(key));
+            if (laterWrite != null) {
+                return laterWrite;
+            }
+            byte[] value = index < baseValues.length ? baseValues[index] : null;
+            return () -> value == null ? base.get(key, false) : value == ABSENT ? null : value;
         }
 
         @Override
@@ -133,19 +148,12 @@ final class PreviousValues {
 
         @Override
         public byte @Nullable [] getValue(int index) {
-            return copyValue(getMutation(index));
+            return locateValue(index).get();
         }
 
         @Override
-        @SuppressWarnings("ReferenceEquality")
         public byte @Nullable [] readPreviousValue(int index) {
-            byte[] key = getKey(index);
-            Mutation laterWrite = laterWrites.get(new RowKey(key));
-            if (laterWrite != null) {
-                return copyValue(laterWrite);
-            }
-            byte[] value = index < baseValues.length ? baseValues[index] : null;
-            return value == null ? base.get(key, false) : value == ABSENT ? null : value;
+            return locatePreviousValue(index).get();
         }
     }
 }

@@ -23,7 +23,11 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
 
     /** Returns the nominal heap cost. It sets the window's horizon, so it is part of the certification rules. */
     public int getWeightBytes() {
-        return OBJECT_OVERHEAD_BYTES + key.length + (end == null ? 0 : end.length);
+        return OBJECT_OVERHEAD_BYTES + getKeyBytes();
+    }
+
+    public int getKeyBytes() {
+        return key.length + (end == null ? 0 : end.length);
     }
 
     /** Returns a certified plain read of the same keys and columns. */

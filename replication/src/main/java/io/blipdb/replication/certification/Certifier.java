@@ -1,6 +1,7 @@
 package io.blipdb.replication.certification;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
@@ -13,6 +14,7 @@ import io.blipdb.replication.codec.CapturedState;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,13 +144,22 @@ public final class Certifier {
 
     private Verdict applyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
         List<Mutation> deltaResults = new ArrayList<>();
+        List<Supplier<Mutation>> oversizedResults = new ArrayList<>();
+        long remainingBytes = GuardedDelta.computeMaxResultBytes(writeset.deltas());
         for (GuardedDelta delta : writeset.deltas()) {
-            byte[] value = evaluateDelta(delta, batch);
-            if (value == null) {
+            Supplier<byte @Nullable []> evaluation = prepareEvaluation(delta, batch);
+            byte[] value = evaluation.get();
+            remainingBytes -= value == null ? 0 : value.length;
+            if (value == null || (remainingBytes < 0 && clusterVersion >= VersionRange.VERSION_4)) {
                 return new Verdict(Verdict.Outcome.CONFLICT, Access.ofKey(AccessKind.DELTA, delta.key(), 0));
             }
             mixIntoHash(Keys.hashKey(value));
-            deltaResults.add(new Mutation.Put(delta.key(), value));
+            if (remainingBytes >= 0) {
+                deltaResults.add(new Mutation.Put(delta.key(), value));
+            } else {
+                // Earlier versions commit results of any size, so those are computed again, one at a time.
+                oversizedResults.add(() -> new Mutation.Put(delta.key(), requireNonNull(evaluation.get())));
+            }
         }
         if (writeset.mutations() instanceof PreparedMutations prepared) {
             batch.applyPreparedWrite(prepared.getWrite());
@@ -157,17 +168,23 @@ public final class Certifier {
             addMutations(seqno, writeset.mutations(), batch);
         }
         addMutations(seqno, deltaResults, batch);
+        for (Supplier<Mutation> result : oversizedResults) {
+            addMutations(seqno, List.of(result.get()), batch);
+            batch.releaseMutations();
+        }
         LockHistory.recordLocks(writeset.accesses(), seqno, batch);
         window.addWriteset(seqno, writeset.accesses());
         return Verdict.COMMITTED;
     }
 
-    private byte @Nullable [] evaluateDelta(GuardedDelta delta, MutationBatch batch) {
+    /** The result evaluates {@code delta} on its row as it is now, at any time before {@code batch} ends. */
+    private Supplier<byte @Nullable []> prepareEvaluation(GuardedDelta delta, MutationBatch batch) {
         Access read = Access.ofKey(AccessKind.READ, delta.key(), ColumnMask.ALL);
         if (window.coversAccess(read, delta.baseSeqno()) && !window.hasConflict(read, delta.baseSeqno())) {
-            return delta.result();
+            return delta::result;
         }
-        return GuardedDelta.applySteps(deltaEvaluator, batch.readCurrentValue(delta.key()), delta.steps());
+        Supplier<byte @Nullable []> row = batch.locateCurrentValue(delta.key());
+        return () -> GuardedDelta.applySteps(deltaEvaluator, row.get(), delta.steps());
     }
 
     private void addMutations(long seqno, List<Mutation> mutations, MutationBatch batch) {

@@ -14,6 +14,21 @@ public record GuardedDelta(byte[] key, List<byte[]> steps, long baseSeqno, byte[
     /** A transaction that changes one row more often writes it instead, since each read replays all steps. */
     public static final int MAX_STEP_COUNT = 16;
 
+    /** Lets the short rows of a small writeset grow. It is part of the certification rules. */
+    private static final int GROWTH_ALLOWANCE_BYTES = 4096;
+
+    /**
+     * Returns how large the results of a writeset's {@code deltas} may be together. Other commits may have grown their
+     * rows, whereas every limit on heap and disk space measures the writeset.
+     */
+    public static long computeMaxResultBytes(List<GuardedDelta> deltas) {
+        long maxBytes = GROWTH_ALLOWANCE_BYTES;
+        for (GuardedDelta delta : deltas) {
+            maxBytes += 2L * delta.result().length;
+        }
+        return maxBytes;
+    }
+
     /** Returns {@code value} after all {@code steps}, or null if it is absent or a step is rejected. */
     public static byte @Nullable [] applySteps(DeltaEvaluator evaluator, byte @Nullable [] value, List<byte[]> steps) {
         byte[] current = value;

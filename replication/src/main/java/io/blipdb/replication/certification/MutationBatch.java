@@ -47,7 +47,7 @@ public final class MutationBatch {
     private int startedCount;
     private boolean isOverflowed;
 
-    /** {@code base} returns a snapshot that holds all earlier batches. */
+    /** {@code base} waits for the started writes, and returns a snapshot that holds all earlier batches. */
     public MutationBatch(Consumer<List<Mutation>> partWriter, Supplier<StoreSnapshot> base) {
         this.partWriter = partWriter;
         this.base = base;
@@ -73,10 +73,15 @@ public final class MutationBatch {
             partWriter.accept(takeUnwrittenMutations());
         }
         if (startedCount >= MAX_RETAINED_MUTATION_COUNT) {
-            mutations.clear();
-            startedCount = 0;
-            isOverflowed = true;
+            dropMutations();
         }
+    }
+
+    /** Returns once the store has all mutations so far, and retains none of them. The batch is then overflowed. */
+    void releaseMutations() {
+        partWriter.accept(takeUnwrittenMutations());
+        dropMutations();
+        var _ = base.get();
     }
 
     /** Applies {@code write} to the store, which must have started a flush after writing all earlier batches. */
@@ -102,7 +107,8 @@ public final class MutationBatch {
         addMutation(mutation);
     }
 
-    byte @Nullable [] readCurrentValue(byte[] key) {
+    /** The result reads the value that {@code key} has now, at any time before the batch ends. */
+    Supplier<byte @Nullable []> locateCurrentValue(byte[] key) {
         checkState(!isOverflowed, "An overflowed batch cannot be read");
         indexNewMutations();
         int lastIndex = lastIndexByKey.getOrDefault(ByteBuffer.wrap(key), -1);
@@ -110,13 +116,13 @@ public final class MutationBatch {
             if (index > lastIndex
                     && mutations.get(index) instanceof Mutation.DeleteRange(byte[] from, byte[] to)
                     && Keys.isInRange(key, from, to)) {
-                return null;
+                return () -> null;
             }
         }
         if (lastIndex < 0) {
-            return base.get().get(key, false);
+            return () -> base.get().get(key, false);
         }
-        return mutations.get(lastIndex) instanceof Mutation.Put put ? put.copyValue() : null;
+        return mutations.get(lastIndex) instanceof Mutation.Put put ? put::copyValue : () -> null;
     }
 
     /** Returns the mutations that {@code partWriter} has not received. */
@@ -124,6 +130,12 @@ public final class MutationBatch {
         List<Mutation> part = new ArrayList<>(mutations.subList(startedCount, mutations.size()));
         startedCount = mutations.size();
         return part;
+    }
+
+    private void dropMutations() {
+        mutations.clear();
+        startedCount = 0;
+        isOverflowed = true;
     }
 
     private void indexNewMutations() {

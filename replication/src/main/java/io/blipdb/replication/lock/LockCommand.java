@@ -7,6 +7,11 @@ import java.util.List;
 sealed interface LockCommand {
     long transactionId();
 
+    /** Returns the locks that the command asks for. */
+    default List<Access> locks() {
+        return List.of();
+    }
+
     /** A command that the table answers, at once or after a wait. */
     sealed interface Request extends LockCommand {
         long requestId();

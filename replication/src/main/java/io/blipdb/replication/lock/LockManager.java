@@ -271,9 +271,23 @@ public final class LockManager {
         };
     }
 
+    /** Returns whether the heap may have no room for {@link #encodeTable}, as in the replay of an old log. */
+    public boolean isTableOversized() {
+        return table.readTable(LockTable::isOversized);
+    }
+
     /** Returns the state that belongs to the applier's position; empty before cluster version 3. */
     public byte[] encodeTable() {
         return !isReplicated ? new byte[0] : table.readTable(LockTable::encode);
+    }
+
+    /** Applies a change of the cluster version. The table stays if both versions replicate it. */
+    public void applyVersion(int clusterVersion) {
+        if (isReplicated && clusterVersion >= VersionRange.VERSION_3) {
+            table.setClusterVersion(clusterVersion);
+        } else {
+            installTable(new byte[0], clusterVersion);
+        }
     }
 
     /**
@@ -288,6 +302,7 @@ public final class LockManager {
         List<LockHolder> localHolders =
                 wasReplicated ? List.of() : table.readTable(old -> List.copyOf(old.getHolders()));
         table.replaceTable(LockTable.decode(encodedTable, LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
+        table.setClusterVersion(clusterVersion);
         isReplicated = clusterVersion >= VersionRange.VERSION_3;
         localHolders.forEach(requests::publishLocks);
         requests.handleNewTable(wasReplicated);

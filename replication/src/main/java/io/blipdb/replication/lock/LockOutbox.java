@@ -3,8 +3,8 @@ package io.blipdb.replication.lock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.Lists;
 import io.blipdb.group.Group;
+import io.blipdb.replication.certification.Access;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -61,15 +61,15 @@ public final class LockOutbox {
 
     /** Sends what is due. The caller holds no monitor, since waking the group's thread is a system call. */
     void flushCommands() {
-        for (List<LockCommand> due = takeDueCommands(false); !due.isEmpty(); due = takeDueCommands(true)) {
-            for (List<LockCommand> commands : Lists.partition(due, MAX_COMMANDS_PER_ENTRY)) {
-                group.broadcast(LockEntryFormat.encodeEntry(commands), new Entry(commands));
+        for (List<Entry> due = takeDueEntries(false); !due.isEmpty(); due = takeDueEntries(true)) {
+            for (Entry entry : due) {
+                group.broadcast(LockEntryFormat.encodeEntry(entry.commands), entry);
             }
         }
     }
 
-    /** One thread sends at a time: from when this returns commands until it returns none to that {@code isSender}. */
-    private synchronized List<LockCommand> takeDueCommands(boolean isSender) {
+    /** One thread sends at a time: from when this returns entries until it returns none to that {@code isSender}. */
+    private synchronized List<Entry> takeDueEntries(boolean isSender) {
         if (isSending && !isSender) {
             return List.of();
         }
@@ -77,12 +77,32 @@ public final class LockOutbox {
         if (!isSending) {
             return List.of();
         }
-        List<LockCommand> due = queuedCommands;
+        List<Entry> due = partitionCommands(queuedCommands);
         queuedCommands = new ArrayList<>();
-        for (int index = 0; index < due.size(); index += MAX_COMMANDS_PER_ENTRY) {
-            sendTimesNanos.add(ticker.read());
-        }
+        due.forEach(_ -> sendTimesNanos.add(ticker.read()));
         return due;
+    }
+
+    /** An entry is no larger than the largest request, since every member holds it as a whole. */
+    private static List<Entry> partitionCommands(List<LockCommand> commands) {
+        List<Entry> entries = new ArrayList<>(1);
+        int startIndex = 0;
+        long weightBytes = 0;
+        for (int index = 0; index < commands.size(); index++) {
+            long commandBytes = 0;
+            for (Access lock : commands.get(index).locks()) {
+                commandBytes += lock.getWeightBytes();
+            }
+            if (index - startIndex == MAX_COMMANDS_PER_ENTRY
+                    || (index > startIndex && weightBytes + commandBytes > LockSets.MAX_WEIGHT_BYTES)) {
+                entries.add(new Entry(commands.subList(startIndex, index)));
+                startIndex = index;
+                weightBytes = 0;
+            }
+            weightBytes += commandBytes;
+        }
+        entries.add(new Entry(commands.subList(startIndex, commands.size())));
+        return entries;
     }
 
     private boolean isDue(long nowNanos) {

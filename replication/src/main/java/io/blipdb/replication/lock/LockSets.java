@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ public final class LockSets {
     /** Bounds the size of a request, and the memory that it takes on every node. */
     public static final int MAX_LOCK_COUNT = 10_000;
 
-    private static final long MAX_WEIGHT_BYTES = 4 << 20;
+    static final long MAX_WEIGHT_BYTES = 4 << 20;
 
     private static final Comparator<Access> WIDEST_FIRST = Comparator.comparing(Access::key, Arrays::compareUnsigned)
             .thenComparing(
@@ -29,21 +30,51 @@ public final class LockSets {
 
     /**
      * Returns locks that cover {@code accesses}, in key order, so that two requests cannot deadlock each other. Beyond
-     * the limits of a request there is one range for each keyspace.
+     * the limits of a request there is one range for each keyspace, which is all of it if the bounds are too long.
      */
     public static List<Access> coverAccesses(Collection<Access> accesses) {
         List<Access> sorted = new ArrayList<>(accesses);
         sorted.sort(WIDEST_FIRST);
         List<Access> locks = new ArrayList<>();
-        long weightBytes = 0;
         for (Access access : sorted) {
             if (access.kind() != AccessKind.UNCERTIFIED_WRITE
                     && (locks.isEmpty() || !covers(locks.getLast(), access))) {
                 locks.add(new Access(RowLockMode.of(access).getKind(), access.key(), access.end(), ColumnMask.ALL));
-                weightBytes += access.getWeightBytes();
             }
         }
-        return locks.size() > MAX_LOCK_COUNT || weightBytes > MAX_WEIGHT_BYTES ? coverByRanges(locks) : locks;
+        if (fitsRequest(locks)) {
+            return locks;
+        }
+        List<Access> ranges = coverByRanges(locks);
+        return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
+    }
+
+    /** Returns as many of the first {@code locks} as fit in a request, and fails if the first alone does not. */
+    public static List<Access> takeRequest(List<Access> locks) {
+        int lockCount = countFittingLocks(locks);
+        if (lockCount == 0 && !locks.isEmpty()) {
+            throw new TransactionException(
+                    TransactionException.Reason.TOO_LARGE,
+                    "A locked key of %d bytes exceeds the limit of %d MiB"
+                            .formatted(locks.getFirst().getKeyBytes(), MAX_WEIGHT_BYTES >> 20));
+        }
+        return List.copyOf(locks.subList(0, lockCount));
+    }
+
+    private static boolean fitsRequest(List<Access> locks) {
+        return countFittingLocks(locks) == locks.size();
+    }
+
+    private static int countFittingLocks(List<Access> locks) {
+        int maxCount = Math.min(locks.size(), MAX_LOCK_COUNT);
+        long weightBytes = 0;
+        for (int index = 0; index < maxCount; index++) {
+            weightBytes += locks.get(index).getWeightBytes();
+            if (weightBytes > MAX_WEIGHT_BYTES) {
+                return index;
+            }
+        }
+        return maxCount;
     }
 
     /** Returns a lock on the whole of each keyspace that {@code locks} use. */

@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.certification.Access;
@@ -25,12 +26,6 @@ import org.jspecify.annotations.Nullable;
  * so every node reaches the same grants without a message, and a change of the sequencer loses nothing. Not thread-safe.
  */
 final class LockTable {
-    /** About 40 MiB on every node. Beyond it, a transaction with many locks takes whole keyspaces instead. */
-    private static final int MAX_LOCK_COUNT = 100_000;
-
-    /** A transaction can always have this many. */
-    private static final int GUARANTEED_LOCK_COUNT = 100;
-
     /** With a few thousand locks, 3% of the searches for an unlocked key reach a bucket. */
     static final int DEFAULT_BUCKET_COUNT = 1 << 17;
 
@@ -50,6 +45,8 @@ final class LockTable {
     /** The awaited locks behind those that the current change has removed. */
     private final NavigableSet<Lock> grantCandidates = new TreeSet<>(Lock.QUEUE_ORDER);
 
+    private final LockCapacity capacity = new LockCapacity();
+    private int clusterVersion = VersionRange.SUPPORTED.newest();
     private long arrivalCount;
     private long seqno;
 
@@ -58,8 +55,17 @@ final class LockTable {
         this.listener = listener;
     }
 
+    /** Sets the version whose rules apply to later commands. */
+    void setClusterVersion(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+    }
+
     boolean isEmpty() {
         return holders.isEmpty();
+    }
+
+    boolean isOversized() {
+        return capacity.isExceeded();
     }
 
     Collection<LockHolder> getHolders() {
@@ -197,7 +203,8 @@ final class LockTable {
                 table.holdersByOwnerId.putHolder(holder.identity.ownerId(), holder);
             }
             table.holders.putHolder(holder.transactionId, holder);
-            holder.getLocks().forEach(table.queues::addLock);
+            holder.getLocks().forEach(table::addLock);
+            holder.remainingLocks.forEach(table.capacity::addLock);
         }
         return table;
     }
@@ -219,22 +226,22 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        holder.remainingLocks = hasCapacity(holder, request.locks().size())
-                ? request.locks()
-                : LockSets.coverKeyspaces(request.locks());
-        acquireRemainingLocks(holder);
+        acquireEach(
+                holder,
+                hasCapacity(holder, request.locks()) ? request.locks() : LockSets.coverKeyspaces(request.locks()));
     }
 
-    private boolean hasCapacity(LockHolder holder, int addedCount) {
-        return queues.getLockCount() + addedCount <= MAX_LOCK_COUNT
-                || holder.grantedLocks.size() + addedCount <= GUARANTEED_LOCK_COUNT;
+    /** Without capacity, a transaction takes whole keyspaces instead of further keys. */
+    private boolean hasCapacity(LockHolder holder, List<Access> addedLocks) {
+        return clusterVersion >= VersionRange.VERSION_4
+                ? capacity.hasRoom(holder, addedLocks)
+                : LockCapacity.hasRoomByCount(queues.getLockCount(), holder, addedLocks.size());
     }
 
-    private void acquireRemainingLocks(LockHolder holder) {
-        List<Access> locks = holder.remainingLocks;
+    private void acquireEach(LockHolder holder, List<Access> locks) {
         for (int index = 0; index < locks.size(); index++) {
             if (!tryAcquireLock(holder, locks.get(index)) && !enqueueLock(holder, locks.get(index))) {
-                holder.remainingLocks = locks.subList(index + 1, locks.size());
+                setRemainingLocks(holder, locks.subList(index + 1, locks.size()));
                 if (isDeadlocked(holder)) {
                     cancelWait(holder);
                     listener.onEvent(
@@ -248,7 +255,7 @@ final class LockTable {
                 return;
             }
         }
-        holder.remainingLocks = List.of();
+        setRemainingLocks(holder, List.of());
         holder.grantSeqno = seqno;
         if (holder.isInstant) {
             removeHolder(holder);
@@ -295,7 +302,7 @@ final class LockTable {
             }
         }
         var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
-        queues.addLock(lock);
+        addLock(lock);
         grantLock(lock);
         return true;
     }
@@ -303,7 +310,7 @@ final class LockTable {
     /** Makes {@code access} the awaited lock of {@code holder}, and returns true if it is granted at once. */
     private boolean enqueueLock(LockHolder holder, Access access) {
         var lock = new Lock(holder, access, chooseRank(holder.memberId, access), ++arrivalCount);
-        queues.addLock(lock);
+        addLock(lock);
         holder.awaitedLock = lock;
         lock.passesWaiters = isDeadlocked(holder);
         if (isBlocked(lock)) {
@@ -353,7 +360,7 @@ final class LockTable {
     private boolean tryAcquireUnchanged(
             LockHolder holder, Access access, long sinceSeqno, BiPredicate<Access, Long> changedSince) {
         queues.prepareSearch(access);
-        return hasCapacity(holder, 1)
+        return hasCapacity(holder, List.of(access))
                 && !hasConflict(holder.transactionId, access, false)
                 && !changedSince.test(access, sinceSeqno)
                 && tryAcquireLock(holder, access);
@@ -403,17 +410,34 @@ final class LockTable {
     private void removeLocks(LockHolder holder) {
         cancelWait(holder);
         for (Lock lock : holder.grantedLocks) {
-            queues.removeLock(lock, grantCandidates);
+            removeLock(lock);
         }
         holder.grantedLocks.clear();
     }
 
     private void cancelWait(LockHolder holder) {
         if (holder.awaitedLock != null) {
-            queues.removeLock(holder.awaitedLock, grantCandidates);
+            removeLock(holder.awaitedLock);
             holder.awaitedLock = null;
-            holder.remainingLocks = List.of();
+            setRemainingLocks(holder, List.of());
         }
+    }
+
+    /** Copies {@code locks}, since a view would retain the whole request. */
+    private void setRemainingLocks(LockHolder holder, List<Access> locks) {
+        holder.remainingLocks.forEach(capacity::removeLock);
+        holder.remainingLocks = List.copyOf(locks);
+        locks.forEach(capacity::addLock);
+    }
+
+    private void addLock(Lock lock) {
+        queues.addLock(lock);
+        capacity.addLock(lock.access);
+    }
+
+    private void removeLock(Lock lock) {
+        queues.removeLock(lock, grantCandidates);
+        capacity.removeLock(lock.access);
     }
 
     private void grantLock(Lock lock) {
@@ -430,7 +454,7 @@ final class LockTable {
             if (lock.equals(lock.holder.awaitedLock) && !isBlocked(lock)) {
                 lock.holder.awaitedLock = null;
                 grantLock(lock);
-                acquireRemainingLocks(lock.holder);
+                acquireEach(lock.holder, lock.holder.remainingLocks);
             }
         }
     }

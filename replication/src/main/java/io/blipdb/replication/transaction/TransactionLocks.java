@@ -248,7 +248,7 @@ final class TransactionLocks {
         claims.skipsLockedRows = true;
         Availability availability = getAvailability(access);
         if (availability == Availability.UNKNOWN) {
-            awaitOrRestart(requestAvailableLocks(List.of(access), 1, getStatementSeqno()));
+            awaitOrRestart(requestAvailableLocks(LockSets.takeRequest(List.of(access)), 1, getStatementSeqno()));
             availability = getAvailability(access);
         }
         return availability == Availability.HELD;
@@ -340,8 +340,7 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> lockImmediately() {
-            List<Access> locks = List.copyOf(
-                    claims.immediateLocks.subList(0, Math.min(claims.immediateLocks.size(), LockSets.MAX_LOCK_COUNT)));
+            List<Access> locks = LockSets.takeRequest(claims.immediateLocks);
             awaitOrRestart(requestAvailableLocks(locks, locks.size(), Long.MAX_VALUE));
             List<Access> requested = List.copyOf(claims.immediateLocks);
             claims.immediateLocks.clear();

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.codec.BinaryWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -144,6 +146,59 @@ class LockTableTest {
         }
 
         assertThat(table.findHolder(1).grantedLocks).hasSize(100_001);
+    }
+
+    @Test
+    void longKeysOfHoldersAndWaitersStayWithinTheByteLimit() {
+        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        Access contended = Access.ofKey(AccessKind.EXCLUSIVE, createKey(0), ColumnMask.ALL);
+        for (int id = 0; id < 30; id++) {
+            List<Access> locks = new ArrayList<>(List.of(contended));
+            locks.addAll(createLongKeyLocks(1 + 500 * id, 500));
+            table = LockTable.decode(table.encode(), LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+            applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
+        }
+        assertThat(table.encode().length).isLessThan(9 << 20);
+
+        releaseRunningHolders(table);
+        applyCommand(table, new LockCommand.Acquire(1, 1, OwnerIdentity.NONE, false, createLongKeyLocks(0, 2500)));
+        assertThat(table.findHolder(1).grantedLocks).hasSize(2500);
+    }
+
+    @Test
+    void manySmallTransactionsStayWithinTheReserve() {
+        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        for (int id = 0; id < 500; id++) {
+            List<Access> locks = createLongKeyLocks(20 * id, 20);
+            applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
+        }
+
+        assertThat(table.encode().length).isBetween(11 << 20, 13 << 20);
+    }
+
+    @Test
+    void clusterVersionThreeKeepsItsLimitByCount() {
+        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        table.setClusterVersion(VersionRange.VERSION_3);
+
+        applyCommand(table, new LockCommand.Acquire(1, 1, OwnerIdentity.NONE, false, createLongKeyLocks(0, 5000)));
+
+        assertThat(table.findHolder(1).grantedLocks).hasSize(5000);
+    }
+
+    @Test
+    void keyThatExceedsARequestLocksItsKeyspace() {
+        Access lock = Access.ofKey(AccessKind.EXCLUSIVE, Arrays.copyOf(createKey(1), 5 << 20), ColumnMask.ALL);
+
+        assertThat(LockSets.coverAccesses(List.of(lock)))
+                .singleElement()
+                .matches(range -> range.getKeyBytes() == 8 && LockSets.covers(range, lock));
+    }
+
+    private static List<Access> createLongKeyLocks(int firstId, int lockCount) {
+        return IntStream.range(firstId, firstId + lockCount)
+                .mapToObj(id -> Access.ofKey(AccessKind.EXCLUSIVE, Arrays.copyOf(createKey(id), 3000), ColumnMask.ALL))
+                .toList();
     }
 
     private static LockCommand createRandomCommand(Random random, long requestId, int locksPerRange) {

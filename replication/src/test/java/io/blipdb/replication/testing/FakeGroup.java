@@ -37,6 +37,9 @@ public final class FakeGroup implements Group {
 
     record Entry(FakeGroup origin, byte[] payload, Object context) {}
 
+    /** The context of an entry without a payload that changes the cluster version. */
+    record VersionChange(int clusterVersion) {}
+
     private final Shared shared;
     private final int memberId;
     private final Random random;
@@ -85,6 +88,10 @@ public final class FakeGroup implements Group {
     /** Answers the next {@code count} broadcasts with QUEUE_FULL. */
     public void rejectBroadcasts(int count) {
         rejectedBroadcastCount = count;
+    }
+
+    public void changeClusterVersion(int clusterVersion) {
+        broadcast(new byte[0], new VersionChange(clusterVersion));
     }
 
     public int getBarrierCount() {
@@ -208,7 +215,13 @@ public final class FakeGroup implements Group {
             do {
                 Entry entry = shared.log.get((int) deliveredSeqno++);
                 Object context = entry.origin().equals(this) ? entry.context() : null;
-                deliveries.add(new Delivery.Message(deliveredSeqno, entry.origin().memberId, entry.payload(), context));
+                deliveries.add(
+                        switch (entry.context()) {
+                            case VersionChange change ->
+                                new Delivery.VersionChange(deliveredSeqno, change.clusterVersion());
+                            case null, default ->
+                                new Delivery.Message(deliveredSeqno, entry.origin().memberId, entry.payload(), context);
+                        });
             } while (deliveredSeqno < shared.log.size() && random.nextInt(4) > 0);
             listener.onDeliver(new DeliveryBatch(deliveries, new DeliveryPosition(deliveredSeqno, new byte[] {1})));
         }

@@ -91,6 +91,11 @@ public final class TestCluster {
         scheduler.runUntilIdle();
     }
 
+    public void changeClusterVersion(int clusterVersion) {
+        getNode(0).getGroup().changeClusterVersion(clusterVersion);
+        scheduler.runUntilIdle();
+    }
+
     public void changeSequencer(int nodeId) {
         shared.sequencerId = nodeId;
     }

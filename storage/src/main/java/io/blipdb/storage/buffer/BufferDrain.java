@@ -115,7 +115,11 @@ final class BufferDrain {
             if (address == NO_ADDRESS) {
                 return mutations;
             }
-            mutations.add(buffer.getArena().getEntry(address).toMutation());
+            Entry entry = buffer.getArena().getEntry(address);
+            if (entry.isSpilled()) {
+                return null;
+            }
+            mutations.add(entry.toMutation());
         }
         return null;
     }

@@ -48,6 +48,8 @@ public final class BufferedStore implements Store {
     private final Store backingStore;
     private final long bufferCapacityBytes;
     private final long cacheCapacityBytes;
+    private final long spillThresholdBytes;
+    private final @Nullable Path spillDirectory;
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
     private final WriteThrottle throttle = new WriteThrottle(Ticker.systemTicker());
@@ -64,11 +66,17 @@ public final class BufferedStore implements Store {
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
     private volatile CompletableFuture<?> latestDrain = previousDrain;
 
+    /** Keeps every buffer on the heap, whatever its size. */
+    public BufferedStore(Store backingStore, long heapBytes) {
+        this(backingStore, heapBytes, null);
+    }
+
     /**
      * Takes ownership of {@code backingStore}. Half of {@code heapBytes} is for the active buffer and two sealed ones,
-     * a quarter for the cache, and a quarter for the pages that a drain replaces.
+     * a quarter for the cache, and a quarter for the pages that a drain replaces. A buffer that outgrows even the
+     * largest transaction keeps its further values in {@code spillDirectory}.
      */
-    public BufferedStore(Store backingStore, long heapBytes) {
+    public BufferedStore(Store backingStore, long heapBytes, @Nullable Path spillDirectory) {
         checkArgument(heapBytes > 0, "heapBytes must be positive, but is %s", heapBytes);
         this.backingStore = backingStore;
         this.bufferCapacityBytes = Longs.min(
@@ -76,8 +84,10 @@ public final class BufferedStore implements Store {
                 backingStore.getDiskSpace().getMarginBytes() / BUFFERS_PER_DISK_MARGIN,
                 MAX_BUFFER_BYTES);
         this.cacheCapacityBytes = heapBytes / 4;
+        this.spillThresholdBytes = heapBytes / 3 * 2;
+        this.spillDirectory = spillDirectory;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
-        this.buffer = new WriteBuffer();
+        this.buffer = createBuffer();
         this.registry = createRegistry();
     }
 
@@ -150,7 +160,7 @@ public final class BufferedStore implements Store {
             pacer.disablePacing();
             awaitDrain(latestDrain);
         }
-        buffer = new WriteBuffer();
+        buffer = createBuffer();
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
@@ -215,7 +225,7 @@ public final class BufferedStore implements Store {
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
         preparedBytes = 0;
-        buffer = new WriteBuffer();
+        buffer = createBuffer();
         synchronized (this) {
             registry = createRegistry();
         }
@@ -231,6 +241,10 @@ public final class BufferedStore implements Store {
         drainExecutor.close();
         cacheExecutor.close();
         backingStore.close();
+    }
+
+    private WriteBuffer createBuffer() {
+        return new WriteBuffer(spillDirectory == null ? null : new SpillFile(spillDirectory, spillThresholdBytes));
     }
 
     private boolean isOversized(WriteBuffer measured) {
@@ -287,7 +301,7 @@ public final class BufferedStore implements Store {
 
     /** A buffer that takes the place of the empty active one. */
     private final class PreparedBuffer implements PreparedWrite {
-        private final WriteBuffer prepared = new WriteBuffer();
+        private final WriteBuffer prepared = createBuffer();
 
         @Override
         public void addMutations(List<Mutation> mutations) {

@@ -1,5 +1,7 @@
 package io.blipdb.storage.buffer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.index.SearchKey;
@@ -7,11 +9,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a key in an {@link EntryArena}: the previous version's address, two lengths, the key and the value.
+ * In place of a value that is in {@code spillFile}, it has the position and length there.
  */
-record Entry(byte[] chunk, int offset) {
+record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final VarHandle INT_VIEW =
@@ -20,6 +24,8 @@ record Entry(byte[] chunk, int offset) {
     private static final int VALUE_LENGTH_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
     private static final int TOMBSTONE_LENGTH = -1;
+    private static final int SPILLED_LENGTH = -2;
+    private static final int SPILL_REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int SHORT_ENTRY_BYTES = 40;
     private static final int MAX_PREFETCHED_BYTES = 1024;
@@ -28,11 +34,19 @@ record Entry(byte[] chunk, int offset) {
         return HEADER_BYTES + mutation.key().length + (mutation instanceof Mutation.Put put ? put.length() : 0);
     }
 
+    static int computeSpilledSizeBytes(Mutation.Put put) {
+        return HEADER_BYTES + put.key().length + SPILL_REFERENCE_BYTES;
+    }
+
+    void writeSpilledPut(Mutation.Put put, long previousAddress) {
+        writeKey(put.key(), previousAddress);
+        INT_VIEW.set(chunk, offset + VALUE_LENGTH_OFFSET, SPILLED_LENGTH);
+        LONG_VIEW.set(chunk, getValueOffset(), requireNonNull(spillFile).appendValue(put));
+        INT_VIEW.set(chunk, getValueOffset() + Long.BYTES, put.length());
+    }
+
     void writeMutation(Mutation mutation, long previousAddress) {
-        byte[] key = mutation.key();
-        LONG_VIEW.set(chunk, offset, previousAddress);
-        INT_VIEW.set(chunk, offset + KEY_LENGTH_OFFSET, key.length);
-        System.arraycopy(key, 0, chunk, offset + HEADER_BYTES, key.length);
+        writeKey(mutation.key(), previousAddress);
         if (mutation instanceof Mutation.Put put) {
             INT_VIEW.set(chunk, offset + VALUE_LENGTH_OFFSET, put.length());
             System.arraycopy(put.buffer(), put.offset(), chunk, getValueOffset(), put.length());
@@ -46,7 +60,16 @@ record Entry(byte[] chunk, int offset) {
     }
 
     int getSizeBytes() {
-        return getValueOffset() - offset + Math.max(0, getValueLength());
+        return getValueOffset() - offset + (isSpilled() ? SPILL_REFERENCE_BYTES : Math.max(0, getValueLength()));
+    }
+
+    /** Returns the size of the entry together with a spilled value. */
+    int getLoadedSizeBytes() {
+        return getSizeBytes() + (isSpilled() ? getSpilledLength() : 0);
+    }
+
+    boolean isSpilled() {
+        return getValueLength() == SPILLED_LENGTH;
     }
 
     boolean isTombstone() {
@@ -99,20 +122,37 @@ record Entry(byte[] chunk, int offset) {
     }
 
     byte[] copyValue() {
-        int valueOffset = getValueOffset();
-        return Arrays.copyOfRange(chunk, valueOffset, valueOffset + getValueLength());
+        return copyValue(isSpilled() ? getSpilledLength() : getValueLength());
     }
 
     byte[] copyValuePrefix() {
-        int valueOffset = getValueOffset();
-        return Arrays.copyOfRange(
-                chunk, valueOffset, valueOffset + ValuePrefixes.computePrefixLength(getValueLength()));
+        return copyValue(ValuePrefixes.computePrefixLength(isSpilled() ? getSpilledLength() : getValueLength()));
     }
 
     Mutation toMutation() {
+        if (isSpilled()) {
+            return new Mutation.Put(copyKey(), copyValue());
+        }
         return isTombstone()
                 ? new Mutation.Delete(copyKey())
                 : new Mutation.Put(copyKey(), chunk, getValueOffset(), getValueLength());
+    }
+
+    private byte[] copyValue(int length) {
+        int valueOffset = getValueOffset();
+        return isSpilled()
+                ? requireNonNull(spillFile).readValue((long) LONG_VIEW.get(chunk, valueOffset), length)
+                : Arrays.copyOfRange(chunk, valueOffset, valueOffset + length);
+    }
+
+    private void writeKey(byte[] key, long previousAddress) {
+        LONG_VIEW.set(chunk, offset, previousAddress);
+        INT_VIEW.set(chunk, offset + KEY_LENGTH_OFFSET, key.length);
+        System.arraycopy(key, 0, chunk, offset + HEADER_BYTES, key.length);
+    }
+
+    private int getSpilledLength() {
+        return (int) INT_VIEW.get(chunk, getValueOffset() + Long.BYTES);
     }
 
     private int getKeyLength() {

@@ -1,6 +1,8 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.Mutation;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores entries consecutively in large arrays, which the garbage collector need not trace. Addresses increase, so an
@@ -18,11 +20,18 @@ final class EntryArena {
      */
     private static final int CHUNK_BYTES = 255 << 10;
 
+    private final @Nullable SpillFile spillFile;
     private volatile byte[][] chunks = new byte[16][];
     private int chunkCount;
     private long endAddress;
     private long sizeBytes;
+    private long spilledBytes;
     private int freeBytes;
+
+    /** Without a {@code spillFile}, all values stay on the heap. */
+    EntryArena(@Nullable SpillFile spillFile) {
+        this.spillFile = spillFile;
+    }
 
     static boolean isSameChunk(long firstAddress, long secondAddress) {
         return firstAddress >>> OFFSET_BITS == secondAddress >>> OFFSET_BITS;
@@ -33,12 +42,26 @@ final class EntryArena {
         return endAddress;
     }
 
+    /** Includes the spilled values. */
     long getSizeBytes() {
-        return sizeBytes - freeBytes;
+        return sizeBytes - freeBytes + spilledBytes;
     }
 
     Entry getEntry(long address) {
-        return new Entry(chunks[(int) (address >>> OFFSET_BITS)], (int) address & ((1 << OFFSET_BITS) - 1));
+        return new Entry(chunks[(int) (address >>> OFFSET_BITS)], (int) address & ((1 << OFFSET_BITS) - 1), spillFile);
+    }
+
+    /** Appends the entry of {@code mutation}, a point mutation, and returns its address. */
+    long addEntry(Mutation mutation, long previousAddress) {
+        if (spillFile != null && mutation instanceof Mutation.Put put && spillFile.acceptsValue(put, sizeBytes)) {
+            long address = allocateEntry(Entry.computeSpilledSizeBytes(put));
+            getEntry(address).writeSpilledPut(put, previousAddress);
+            spilledBytes += put.length();
+            return address;
+        }
+        long address = allocateEntry(Entry.computeSizeBytes(mutation));
+        getEntry(address).writeMutation(mutation, previousAddress);
+        return address;
     }
 
     /** Returns the address of {@code entryBytes} unused bytes. An oversized entry gets a chunk of its own. */

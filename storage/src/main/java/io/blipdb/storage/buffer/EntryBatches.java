@@ -35,7 +35,7 @@ final class EntryBatches implements Iterator<List<Mutation>> {
             prefetchEntries(endIndex);
             for (; nextIndex < endIndex && sizeBytes < 2 * BATCH_BYTES; nextIndex++) {
                 Entry entry = arena.getEntry(addresses.getAddress(nextIndex));
-                sizeBytes += entry.getSizeBytes();
+                sizeBytes += entry.getLoadedSizeBytes();
                 batch.add(entry.toMutation());
             }
         }

@@ -234,8 +234,7 @@ final class KeyTrie {
     }
 
     private long appendEntry(Mutation mutation, long previousAddress) {
-        long address = arena.allocateEntry(Entry.computeSizeBytes(mutation));
-        arena.getEntry(address).writeMutation(mutation, previousAddress);
+        long address = arena.addEntry(mutation, previousAddress);
         return address;
     }
 

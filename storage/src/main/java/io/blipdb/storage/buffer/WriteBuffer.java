@@ -26,10 +26,15 @@ final class WriteBuffer {
         }
     }
 
-    private final EntryArena arena = new EntryArena();
-    private final KeyTrie latestAddresses = new KeyTrie(arena);
+    private final EntryArena arena;
+    private final KeyTrie latestAddresses;
     private final RangeCountCache rangeCounts = new RangeCountCache();
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
+
+    WriteBuffer(@Nullable SpillFile spillFile) {
+        arena = new EntryArena(spillFile);
+        latestAddresses = new KeyTrie(arena);
+    }
 
     RangeCountCache getRangeCounts() {
         return rangeCounts;

@@ -27,7 +27,7 @@ class KeyTrieTest {
     /** The ids that are multiples of this exist before the reader starts. */
     private static final int INITIAL_ID_STEP = 100;
 
-    private final EntryArena arena = new EntryArena();
+    private final EntryArena arena = new EntryArena(null);
     private final KeyTrie trie = new KeyTrie(arena);
     private volatile int lastWrittenId;
 

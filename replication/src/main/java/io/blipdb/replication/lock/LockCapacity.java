@@ -1,0 +1,68 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.certification.Access;
+import java.util.List;
+
+/**
+ * Bounds the heap of the {@link LockTable}. Its decisions are part of the table's rules, so the limits are the same on
+ * every node, and fit the smallest supported heap.
+ */
+final class LockCapacity {
+    /** About 40 MiB on every node. */
+    private static final int MAX_LOCK_COUNT = 100_000;
+
+    /** A flush copies the keys several times. */
+    private static final long MAX_KEY_BYTES = 8 << 20;
+
+    // A transaction within these two limits may use a reserve beyond the table's.
+    private static final int SMALL_HOLDER_LOCK_COUNT = 100;
+    private static final long SMALL_HOLDER_KEY_BYTES = 64 << 10;
+
+    private static final int RESERVED_LOCK_COUNT = MAX_LOCK_COUNT / 2;
+    private static final long RESERVED_KEY_BYTES = MAX_KEY_BYTES / 2;
+
+    // Of the locks that are granted, awaited, or requested behind an awaited one.
+    private long lockCount;
+    private long keyBytes;
+
+    /** The rule of cluster version 3, which ignores the length of keys and the rest of a waiting request. */
+    static boolean hasRoomByCount(int queuedCount, LockHolder holder, int addedCount) {
+        return queuedCount + addedCount <= MAX_LOCK_COUNT
+                || holder.grantedLocks.size() + addedCount <= SMALL_HOLDER_LOCK_COUNT;
+    }
+
+    boolean hasRoom(LockHolder holder, List<Access> addedLocks) {
+        long addedBytes = 0;
+        for (Access lock : addedLocks) {
+            addedBytes += lock.getKeyBytes();
+        }
+        long excessCount = lockCount + addedLocks.size() - MAX_LOCK_COUNT;
+        long excessBytes = keyBytes + addedBytes - MAX_KEY_BYTES;
+        return (excessCount <= 0 && excessBytes <= 0)
+                || (excessCount <= RESERVED_LOCK_COUNT
+                        && excessBytes <= RESERVED_KEY_BYTES
+                        && holder.grantedLocks.size() + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
+                        && computeKeyBytes(holder) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
+    }
+
+    /** Returns whether the rule of cluster version 3 has admitted more than the later one would. */
+    boolean isExceeded() {
+        return keyBytes > 2 * MAX_KEY_BYTES;
+    }
+
+    void addLock(Access lock) {
+        lockCount++;
+        keyBytes += lock.getKeyBytes();
+    }
+
+    void removeLock(Access lock) {
+        lockCount--;
+        keyBytes -= lock.getKeyBytes();
+    }
+
+    private static long computeKeyBytes(LockHolder holder) {
+        return holder.grantedLocks.stream()
+                .mapToLong(lock -> lock.access.getKeyBytes())
+                .sum();
+    }
+}
