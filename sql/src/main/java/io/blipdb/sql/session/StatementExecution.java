@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
@@ -244,7 +245,7 @@ final class StatementExecution {
 
     private Phase begin() {
         Plan plan = request.getPlan();
-        if (plan.usesTransaction() && !isCatalogCurrent && !session.getLogins().isConfirmed()) {
+        if (plan.usesTransaction() && !isCatalogCurrent && needsAccountBarrier()) {
             refreshCatalog();
             return Phase.PLAN;
         }
@@ -274,6 +275,17 @@ final class StatementExecution {
         }
         needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker || predictsLongExecution;
         return Phase.EXECUTE;
+    }
+
+    /**
+     * A statement has the privileges that are current when it starts. A new snapshot proves the local accounts current, but
+     * a statement that keeps its transaction's snapshot needs a read barrier for that. A replay has one at its start.
+     */
+    private boolean needsAccountBarrier() {
+        return !session.getLogins().isConfirmed()
+                || (transaction.hasSnapshot()
+                        && transaction.getCharacteristics().isolationLevel() != IsolationLevel.READ_COMMITTED
+                        && request.findReplay() == null);
     }
 
     private ConflictHistory getConflictHistory() {

@@ -1,0 +1,113 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each statement of a transaction has the privileges that are current when it starts, also on a node that lags. */
+@Timeout(300)
+class CurrentPrivilegesTest {
+    private static final int LAGGING_NODE_ID = 0;
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection administrator = cluster.openConnection(1);
+    private final SimulatedConnection clerk;
+
+    CurrentPrivilegesTest() {
+        execute(
+                administrator,
+                "CREATE DATABASE d",
+                "CREATE TABLE d.t (id INT PRIMARY KEY)",
+                "CREATE TABLE d.other (id INT PRIMARY KEY)",
+                "INSERT INTO d.t VALUES (1)",
+                "CREATE USER clerk, owner",
+                "CREATE ROLE seller",
+                "GRANT SELECT, DELETE ON d.* TO clerk, owner",
+                "GRANT INSERT ON d.* TO seller",
+                "GRANT seller TO clerk",
+                "CREATE DEFINER = owner VIEW d.v AS SELECT * FROM d.t");
+        clerk = cluster.openConnection(LAGGING_NODE_ID, "clerk");
+        execute(clerk, "SET ROLE seller");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SERIALIZABLE | REVOKE DELETE ON d.* FROM clerk | DELETE FROM d.t | 1142
+            SERIALIZABLE | REVOKE SELECT ON d.* FROM clerk | SELECT * FROM d.t | 1142
+            REPEATABLE READ | REVOKE SELECT ON d.* FROM clerk | SELECT * FROM d.t | 1142
+            READ COMMITTED | REVOKE SELECT ON d.* FROM clerk | SELECT * FROM d.t | 1142
+            SERIALIZABLE | DROP USER clerk | SELECT * FROM d.t | 1142
+            SERIALIZABLE | DROP USER clerk | SHOW CREATE TABLE d.t | 1142
+            SERIALIZABLE | REVOKE seller FROM clerk | INSERT INTO d.t VALUES (2) | 1142
+            SERIALIZABLE | REVOKE SELECT ON d.* FROM owner | SELECT * FROM d.v | 1356
+            SERIALIZABLE | GRANT UPDATE ON d.* TO clerk | UPDATE d.t SET id = 1 | 0
+            """)
+    void laterStatementSeesAnAcknowledgedChange(String isolationLevel, String change, String sql, int expectedError) {
+        execute(clerk, "SET TRANSACTION ISOLATION LEVEL " + isolationLevel, "BEGIN", "SELECT * FROM d.other");
+
+        assertThat(awaitAfterChange(change, () -> clerk.submitStatement(sql)).errorNumber())
+                .isEqualTo(expectedError);
+        execute(clerk, "COMMIT");
+        assertThat(cluster.executeStatement(administrator, "SELECT * FROM d.t").listKeys())
+                .isEqualTo(List.of("1"));
+    }
+
+    @Test
+    void preparationInATransactionSeesAnAcknowledgedChange() {
+        execute(clerk, "BEGIN", "SELECT * FROM d.other");
+        int errorNumber = awaitAfterChange("DROP USER clerk", () -> {
+            var outcome = new CompletableFuture<Integer>();
+            clerk.getSession()
+                    .prepareStatement(
+                            "SELECT * FROM d.t",
+                            _ -> outcome.complete(0),
+                            error -> outcome.complete(error.getCode().getNumber()));
+            return outcome;
+        });
+        assertThat(errorNumber).isEqualTo(1142);
+    }
+
+    @Test
+    void writeThatPrecedesTheChangeCommits() {
+        execute(clerk, "BEGIN", "DELETE FROM d.t");
+        execute(administrator, "REVOKE DELETE ON d.* FROM clerk");
+        execute(clerk, "COMMIT");
+        assertThat(cluster.executeStatement(administrator, "SELECT * FROM d.t").rows())
+                .isEmpty();
+    }
+
+    @Test
+    void statementsWithoutTablesDoNotWait() {
+        execute(clerk, "BEGIN", "SELECT * FROM d.other");
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        execute(administrator, "REVOKE SELECT ON d.* FROM clerk");
+        execute(clerk, "SELECT 1", "SET @a = 1", "SHOW STATUS", "SHOW VARIABLES", "SHOW PROCESSLIST", "COMMIT");
+        resume.run();
+    }
+
+    /** Starts {@code request} once {@code change} is acknowledged, but before the session's node has applied it. */
+    private <T> T awaitAfterChange(String change, Supplier<CompletableFuture<T>> request) {
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        execute(administrator, change);
+        CompletableFuture<T> outcome = request.get();
+        cluster.runUntil(outcome::isDone, Duration.ofMillis(10));
+        resume.run();
+        return cluster.awaitResult(outcome);
+    }
+
+    private void execute(SimulatedConnection connection, String... statements) {
+        for (String sql : statements) {
+            cluster.executeStatement(connection, sql);
+        }
+    }
+}
