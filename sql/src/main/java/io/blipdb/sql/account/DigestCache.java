@@ -2,13 +2,10 @@ package io.blipdb.sql.account;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,38 +21,64 @@ public final class DigestCache implements AutoCloseable {
     private static final int MAX_ACCOUNT_COUNT = 100_000;
     private static final int MAX_REMEMBERED_ATTEMPT_COUNT = 1000;
 
-    /** Keeps guesses at one account from delaying the first login of another. */
-    private static final int MAX_PENDING_ATTEMPTS_PER_ACCOUNT = 4;
+    /** A key response that is to be tried on the digests of one account. */
+    public record Attempt(EncryptedDigests encrypted, byte[] keyResponse, HashCode id) {
+        public Attempt(EncryptedDigests encrypted, byte[] keyResponse) {
+            this(encrypted, keyResponse, Hashing.sha256().hashBytes(Bytes.concat(encrypted.salt(), keyResponse)));
+        }
+
+        private ByteBuffer getSalt() {
+            return ByteBuffer.wrap(encrypted.salt());
+        }
+    }
+
+    /** Sources take turns, so guesses delay the login of another account or address by at most one decryption. */
+    private record Source(InetAddress address, ByteBuffer salt) {}
+
+    private record Request(Attempt attempt, CompletableFuture<Void> completion) {}
 
     private final Cache<ByteBuffer, Map<AuthenticationPlugin, byte[]>> digestsBySalt =
             Caffeine.newBuilder().maximumSize(MAX_ACCOUNT_COUNT).build();
-
-    /** The pending and the failed attempts. */
-    private final Cache<HashCode, CompletableFuture<Void>> attempts =
+    private final Cache<HashCode, Boolean> failedAttempts =
             Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_ATTEMPT_COUNT).build();
 
-    private final Multiset<ByteBuffer> pendingSalts = ConcurrentHashMultiset.create();
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("password-hash").daemon().factory());
+    /** Bounded by {@code max_connections}, since a connection has one request and cancels it when it closes. */
+    private final RoundRobinQueue<Source, Request> requests = new RoundRobinQueue<>();
+
+    private final ExecutorService executor;
+    private boolean isProcessing;
+
+    public DigestCache() {
+        this(Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("password-hash").daemon().factory()));
+    }
+
+    DigestCache(ExecutorService executor) {
+        this.executor = executor;
+    }
 
     public byte @Nullable [] findDigest(EncryptedDigests encrypted, AuthenticationPlugin plugin) {
         Map<AuthenticationPlugin, byte[]> digests = digestsBySalt.getIfPresent(ByteBuffer.wrap(encrypted.salt()));
         return digests == null ? null : digests.get(plugin);
     }
 
-    /** Returns a future that completes once the digests are cached or {@code keyResponse} has proved wrong. */
-    public CompletableFuture<Void> startDecryption(EncryptedDigests encrypted, byte[] keyResponse) {
-        ByteBuffer salt = ByteBuffer.wrap(encrypted.salt());
-        if (digestsBySalt.getIfPresent(salt) != null) {
-            return CompletableFuture.completedFuture(null);
+    /** Returns whether the digests are cached or the key response of {@code attempt} has proved wrong. */
+    public boolean isDecided(Attempt attempt) {
+        return digestsBySalt.getIfPresent(attempt.getSalt()) != null
+                || failedAttempts.getIfPresent(attempt.id()) != null;
+    }
+
+    /** Returns a future that completes once {@code attempt} is decided. Cancelling it withdraws the attempt. */
+    public synchronized CompletableFuture<Void> startDecryption(Attempt attempt, InetAddress clientAddress) {
+        var source = new Source(clientAddress, attempt.getSalt());
+        var request = new Request(attempt, new CompletableFuture<>());
+        requests.addElement(source, request);
+        request.completion().whenComplete((_, _) -> requests.removeElement(source, request));
+        if (!isProcessing) {
+            executor.execute(this::processRequests);
+            isProcessing = true;
         }
-        return attempts.get(Hashing.sha256().hashBytes(Bytes.concat(encrypted.salt(), keyResponse)), attemptId -> {
-            if (pendingSalts.count(salt) >= MAX_PENDING_ATTEMPTS_PER_ACCOUNT) {
-                throw new SqlException(ErrorCode.CON_COUNT_ERROR);
-            }
-            pendingSalts.add(salt);
-            return CompletableFuture.runAsync(() -> decryptDigests(encrypted, keyResponse, attemptId), executor);
-        });
+        return request.completion();
     }
 
     @Override
@@ -63,15 +86,35 @@ public final class DigestCache implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private void decryptDigests(EncryptedDigests encrypted, byte[] keyResponse, HashCode attemptId) {
-        ByteBuffer salt = ByteBuffer.wrap(encrypted.salt());
-        try {
-            encrypted.decrypt(keyResponse).ifPresent(digests -> {
-                digestsBySalt.put(salt, digests);
-                attempts.invalidate(attemptId);
-            });
-        } finally {
-            pendingSalts.remove(salt);
+    private void processRequests() {
+        for (Request request = takeRequest(); request != null; request = takeRequest()) {
+            try {
+                decryptDigests(request.attempt());
+                request.completion().complete(null);
+            } catch (RuntimeException failure) {
+                request.completion().completeExceptionally(failure);
+            }
+            for (Request waiting : requests.listElements()) {
+                if (isDecided(waiting.attempt())) {
+                    waiting.completion().complete(null);
+                }
+            }
+        }
+    }
+
+    private synchronized @Nullable Request takeRequest() {
+        Request request = executor.isShutdown() ? null : requests.pollElement();
+        isProcessing = request != null;
+        return request;
+    }
+
+    private void decryptDigests(Attempt attempt) {
+        if (!isDecided(attempt)) {
+            attempt.encrypted()
+                    .decrypt(attempt.keyResponse())
+                    .ifPresentOrElse(
+                            digests -> digestsBySalt.put(attempt.getSalt(), digests),
+                            () -> failedAttempts.put(attempt.id(), true));
         }
     }
 }

@@ -14,7 +14,6 @@ import io.blipdb.sql.type.Collation;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +41,17 @@ public record Login(
             @Nullable Database database)
             implements Result {}
 
+    /** A further challenge that the client has to answer. */
+    public sealed interface Step extends Result {}
+
     /** The client has to repeat its proof with the plugin called {@code pluginName}. */
-    public record PluginMismatch(String pluginName) implements Result {}
+    public record PluginMismatch(String pluginName) implements Step {}
 
     /** The client has to answer {@code nonce} with caching_sha2_password, which yields the proof's key response. */
-    public record KeyRequest(byte[] nonce) implements Result {}
+    public record KeyRequest(byte[] nonce) implements Step {}
 
-    /** The login has to be verified again after {@code decryption}. The session does that itself. */
-    record Pending(CompletableFuture<Void> decryption) implements Result {}
+    /** The login has to be verified again once {@code attempt} is decided. The session does that itself. */
+    record Pending(DigestCache.Attempt attempt) implements Result {}
 
     Result verify(Catalog catalog, InetAddress address, DigestCache digests) {
         Account account = catalog.getAccounts().findAccount(user, address);

@@ -1,6 +1,8 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.account.AccountIdentity;
+import io.blipdb.sql.account.DigestCache;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,9 @@ final class LoginVerifier {
     private final SqlEngine engine;
     private final Client client;
     private volatile @Nullable Login unconfirmedLogin;
+
+    /** Completes when the session closes. */
+    private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
 
     LoginVerifier(Session session, SqlEngine engine, Client client) {
         this.session = session;
@@ -69,6 +74,20 @@ final class LoginVerifier {
                 });
     }
 
+    /** Withdraws the session's password attempts, so that a client cannot leave work behind by disconnecting. */
+    void close() {
+        closure.complete(true);
+    }
+
+    private CompletableFuture<Void> startDecryption(DigestCache.Attempt attempt) {
+        CompletableFuture<Void> decryption =
+                engine.getDigests().startDecryption(attempt, client.getAddress().getAddress());
+        closure.thenRun(() -> decryption.cancel(false));
+        // A cancellation must not be reported as an internal error.
+        return decryption.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                decryption.isCancelled() ? new SqlException(ErrorCode.QUERY_INTERRUPTED) : failure));
+    }
+
     private synchronized void setUnconfirmedLogin(@Nullable Login login) {
         unconfirmedLogin = login;
     }
@@ -90,7 +109,7 @@ final class LoginVerifier {
                                 login.verify(catalog, client.getAddress().getAddress(), engine.getDigests()))
                 .start()
                 .thenCompose(result -> result instanceof Login.Pending pending
-                        ? pending.decryption().thenCompose(_ -> verifyLocally(login))
+                        ? startDecryption(pending.attempt()).thenCompose(_ -> verifyLocally(login))
                         : CompletableFuture.completedFuture(result));
     }
 }

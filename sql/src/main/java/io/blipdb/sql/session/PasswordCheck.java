@@ -13,7 +13,6 @@ import io.blipdb.sql.error.SqlException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the proof of one login with the credentials of an account. */
@@ -75,9 +74,9 @@ record PasswordCheck(String user, InetAddress address, PasswordProof proof, Dige
         }
         byte[] keyResponse = proof.keyResponse();
         if (encrypted != null && keyResponse != null) {
-            CompletableFuture<Void> decryption = digests.startDecryption(encrypted, keyResponse);
-            if (!decryption.isDone()) {
-                return Optional.of(new Login.Pending(decryption));
+            var attempt = new DigestCache.Attempt(encrypted, keyResponse);
+            if (!digests.isDecided(attempt)) {
+                return Optional.of(new Login.Pending(attempt));
             }
         }
         AuthenticationPlugin plugin =

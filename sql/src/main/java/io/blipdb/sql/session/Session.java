@@ -156,6 +156,7 @@ public final class Session implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        logins.close();
         if (isExecuting()) {
             interruptStatement();
         } else {
