@@ -12,6 +12,9 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.type.Collation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -28,6 +31,11 @@ final class Authenticator {
     private final Connection connection;
     private final ConnectionOutput output;
     private final MySqlServerOptions options;
+    /** The challenges after the greeting, of which this node has sent the first {@code sentStepCount}. */
+    private final List<Login.Step> steps = new ArrayList<>();
+
+    private int sentStepCount;
+    private Consumer<List<Login.Step>> stepListener = _ -> {};
     private Challenge challenge = new Challenge();
     private Runnable onAuthenticated = () -> {};
     private Collation collation = Collation.DEFAULT;
@@ -58,9 +66,15 @@ final class Authenticator {
         isAuthenticated = true;
     }
 
-    /** Replaces the challenge before the greeting. */
-    void setChallenge(Challenge newChallenge) {
+    /**
+     * Precedes the greeting. The login repeats the {@code earlierSteps} of another node, whether or not this one needs
+     * them, because the client may have received them. {@code listener} gets all steps before a new one is sent.
+     */
+    void prepareRoutedLogin(
+            Challenge newChallenge, List<Login.Step> earlierSteps, Consumer<List<Login.Step>> listener) {
         challenge = newChallenge;
+        steps.addAll(earlierSteps);
+        stepListener = listener;
     }
 
     void sendGreeting(Runnable authenticationListener) {
@@ -139,6 +153,10 @@ final class Authenticator {
     }
 
     private void logIn(LoginRequest request, PasswordProof proof, String activePluginName) {
+        if (sentStepCount < steps.size()) {
+            sendNextStep(request, proof);
+            return;
+        }
         Login login = new Login(
                 request.user(),
                 proof,
@@ -156,17 +174,32 @@ final class Authenticator {
     private void handleResult(Login.Result result, LoginRequest request, PasswordProof proof, String activePluginName) {
         if (result instanceof Login.Accepted) {
             isAuthenticated = true;
+            steps.clear();
+            sentStepCount = 0;
+            stepListener = _ -> {};
             Challenge.writeAcceptance(output.getPackets(), proof, activePluginName);
             output.finishWithOk();
             onAuthenticated.run();
         } else if (!getCapabilities().contains(Capabilities.PLUGIN_AUTH)) {
             connection.closeWithError(new SqlException(ErrorCode.NOT_SUPPORTED_AUTH_MODE));
-        } else if (result instanceof Login.PluginMismatch(String pluginName)) {
-            repeatChallenge(request, proof, pluginName);
-        } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
-            hasSentKeyRequest = true;
-            sendChallenge(
-                    request, AuthenticationPlugin.CACHING_SHA2_PASSWORD.getPluginName(), nonce, proof::withKeyResponse);
+        } else if (result instanceof Login.Step step) {
+            steps.add(step);
+            stepListener.accept(steps);
+            sendNextStep(request, proof);
+        }
+    }
+
+    private void sendNextStep(LoginRequest request, PasswordProof proof) {
+        switch (steps.get(sentStepCount++)) {
+            case Login.PluginMismatch(String pluginName) -> repeatChallenge(request, proof, pluginName);
+            case Login.KeyRequest(byte[] nonce) -> {
+                hasSentKeyRequest = true;
+                sendChallenge(
+                        request,
+                        AuthenticationPlugin.CACHING_SHA2_PASSWORD.getPluginName(),
+                        nonce,
+                        proof::withKeyResponse);
+            }
         }
     }
 

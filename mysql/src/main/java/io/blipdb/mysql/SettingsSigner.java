@@ -23,6 +23,10 @@ final class SettingsSigner {
         return Bytes.concat(content, hmac.hashBytes(content).asBytes());
     }
 
+    static byte[] removeSignature(byte[] signed) {
+        return Arrays.copyOf(signed, signed.length - SIGNATURE_BYTES);
+    }
+
     /** Returns whether {@code signed} is a result of {@link #sign}, whose content it starts with. */
     boolean isAuthentic(byte[] signed) {
         int contentBytes = signed.length - SIGNATURE_BYTES;

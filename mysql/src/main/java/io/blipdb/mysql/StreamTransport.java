@@ -15,6 +15,7 @@ import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Progress;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PendingCommit;
 import io.blipdb.sql.session.Prefetcher;
 import io.blipdb.sql.session.Session;
@@ -75,11 +76,17 @@ final class StreamTransport implements Transport {
         return id;
     }
 
-    void greetClient(Challenge challenge) {
-        connection.getAuthenticator().setChallenge(challenge);
-        byte[] ticket = endpoint.signTicket(new LoginTicket(session.getId(), address, challenge.getNonce()));
-        output.sendFrame(FrameType.TICKET, body -> body.writeBytes(ticket));
+    void greetClient(Challenge challenge, List<Login.Step> earlierSteps) {
+        connection
+                .getAuthenticator()
+                .prepareRoutedLogin(challenge, earlierSteps, steps -> sendTicket(challenge, steps));
+        sendTicket(challenge, earlierSteps);
         endpoint.getLoop().admitConnection(connection);
+    }
+
+    private void sendTicket(Challenge challenge, List<Login.Step> steps) {
+        byte[] ticket = endpoint.signTicket(new LoginTicket(session.getId(), address, challenge.getNonce(), steps));
+        output.sendFrame(FrameType.TICKET, body -> body.writeBytes(ticket));
     }
 
     void resumeSession(ResumedSession resumed) {

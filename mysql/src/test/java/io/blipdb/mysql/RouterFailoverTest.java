@@ -134,6 +134,33 @@ class RouterFailoverTest {
         endFaults(fault);
     }
 
+    /** The client's second chunk answers the key request of a node that has not cached its password. */
+    @ParameterizedTest
+    @EnumSource
+    void firstLoginContinuesOnANodeThatHasCachedThePassword(Fault fault) throws Exception {
+        direct.execute("CREATE USER buyer IDENTIFIED BY 'secret'");
+        client.close();
+        waitUntil(() -> router.collectStatus().getFirst().sessionCount() == 0);
+        AtomicInteger chunkCount = new AtomicInteger();
+        Runnable faultTrigger = () -> {
+            if (chunkCount.incrementAndGet() == 2) {
+                assertThatCode(() -> {
+                            for (TestNode node : nodes.values()) {
+                                new JdbcClient(node.getPort(), "", "buyer", "secret").close();
+                            }
+                            startFault(fault);
+                        })
+                        .doesNotThrowAnyException();
+            }
+        };
+
+        try (FaultyLink link = new FaultyLink(router.getPort(), faultTrigger);
+                JdbcClient buyer = new JdbcClient(link.getPort(), "?sslMode=DISABLED", "buyer", "secret")) {
+            assertThat(queryText(buyer, "SELECT CURRENT_USER()")).isEqualTo("buyer@%");
+        }
+        endFaults(fault);
+    }
+
     @ParameterizedTest
     @EnumSource
     void transactionCommitsOnceWithTheValuesThatItWasTold(Fault fault) throws Exception {

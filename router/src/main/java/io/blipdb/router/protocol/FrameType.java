@@ -31,7 +31,7 @@ public enum FrameType {
     READY,
     /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
     MEMBERS,
-    /** To the router: precedes a greeting, which another node can repeat from the bytes that follow. */
+    /** To the router: precedes each challenge of a login, which another node can repeat from the bytes that follow. */
     TICKET,
     /** To the router: bytes for the client that do not end the request. They use credit. */
     OUTPUT,
