@@ -11,6 +11,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.ConditionalActions;
@@ -96,6 +97,7 @@ final class AlterTableStatement {
         }
         List<ForeignKey> addedKeys = getAddedForeignKeys(statement, target);
         context.checkNewForeignKeys(editor, table.getQualifiedName(), addedKeys);
+        new TableEdits(editor).checkAlteredKeys(table, target, addedKeys, context.hasForeignKeyChecks());
         List<String> validatedKeys = context.hasForeignKeyChecks()
                 ? addedKeys.stream().map(ForeignKey::name).toList()
                 : List.of();

@@ -203,7 +203,7 @@ final class TableStatements {
                     editor.getOriginalCatalog(),
                     context.transactions().manager().hasReachedVersion3());
             context.checkNewForeignKeys(editor, name, table.getForeignKeys());
-            new TableEdits(editor).storeTable(table);
+            new TableEdits(editor).createTable(table);
             return true;
         });
         if (!created) {

@@ -165,6 +165,7 @@ public enum ErrorCode {
     UNKNOWN_TIME_ZONE(1298, "HY000", "Unknown or incorrect time zone: '%s'"),
     INVALID_CHARACTER_STRING(1300, "HY000", "Invalid %s character string: '%s'"),
     WARN_ALLOWED_PACKET_OVERFLOWED(1301, "HY000", "Result of %s() was larger than max_allowed_packet (%s) - truncated"),
+    CONFLICTING_DECLARATIONS(1302, "HY000", "Conflicting declarations: 'CHARACTER SET %s' and 'CHARACTER SET %s'"),
     SP_DOES_NOT_EXIST(1305, "42000", "%s %s does not exist"),
     QUERY_INTERRUPTED(1317, "70100", "Query execution was interrupted"),
     SP_UNDECLARED_VAR(1327, "42000", "Undeclared variable: %s"),
@@ -244,6 +245,9 @@ public enum ErrorCode {
             1829, "HY000", "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'"),
     FK_COLUMN_NOT_NULL(
             1830, "HY000", "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL"),
+    FK_COLUMN_CANNOT_CHANGE(1832, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s'"),
+    FK_COLUMN_CANNOT_CHANGE_CHILD(
+            1833, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"),
     MALFORMED_PACKET(1835, "HY000", "Malformed communication packet."),
     AES_INVALID_IV(
             1882, "HY000", "The initialization vector supplied to %s is too short. Must be at least %s bytes long"),

@@ -22,8 +22,62 @@ public final class TableEdits {
         this.editor = editor;
     }
 
+    /** Adds the new {@code table}, to which foreign keys may refer already. */
+    public void createTable(Table table) {
+        storeTable(table);
+        listForeignKeyLinks(table).forEach(ForeignKeyLink::checkCollations);
+    }
+
+    /**
+     * Checks that the foreign keys of and to {@code source} still hold once it has become {@code target}. Without {@code
+     * foreignKeyChecks} only the types of {@code addedKeys} must match.
+     */
+    public void checkAlteredKeys(Table source, Table target, List<ForeignKey> addedKeys, boolean foreignKeyChecks) {
+        validateTable(target);
+        List<ForeignKeyLink> links = listForeignKeyLinks(target);
+        links.stream()
+                .filter(link -> foreignKeyChecks || addedKeys.contains(link.key()))
+                .forEach(ForeignKeyLink::checkCollations);
+        if (foreignKeyChecks) {
+            links.forEach(link -> link.checkValuesKept(source, target, addedKeys.contains(link.key())));
+        }
+    }
+
+    /** Returns the foreign keys between the validated {@code table} and existing tables, in both directions. */
+    private List<ForeignKeyLink> listForeignKeyLinks(Table table) {
+        QualifiedName name = table.getQualifiedName();
+        List<ForeignKeyLink> links = new ArrayList<>();
+        for (ForeignKey key : table.getForeignKeys()) {
+            Table parent = key.parentName().equals(name) ? table : editor.findTable(key.parentName());
+            if (parent != null) {
+                links.add(new ForeignKeyLink(key, table, parent));
+            }
+        }
+        links.addAll(listChildLinks(name, table));
+        return links;
+    }
+
+    /** Returns the keys of other tables that refer to {@code name}, as they would refer to {@code parent}. */
+    private List<ForeignKeyLink> listChildLinks(QualifiedName name, Table parent) {
+        Table oldParent = editor.findTable(name);
+        List<ForeignKeyLink> links = new ArrayList<>();
+        for (Table child : editor.getTables()) {
+            for (ForeignKey key : child.getForeignKeys()) {
+                if (key.parentName().equals(name) && !child.getQualifiedName().equals(name)) {
+                    links.add(new ForeignKeyLink(
+                            oldParent == null
+                                    ? key
+                                    : ForeignKeyRules.followParent(key, child.getName(), oldParent, parent),
+                            child,
+                            parent));
+                }
+            }
+        }
+        return links;
+    }
+
     /** Adds {@code table}, or replaces the table of that name, in which case its children follow renamed columns. */
-    public void storeTable(Table table) {
+    private void storeTable(Table table) {
         List<Table> children = validateTable(table);
         editor.putTable(table);
         children.forEach(editor::putTable);
@@ -69,6 +123,7 @@ public final class TableEdits {
     public void renameTable(Table table, QualifiedName newName) {
         editor.checkAvailableName(newName);
         QualifiedName oldName = table.getQualifiedName();
+        List<ForeignKeyLink> adoptedLinks = listChildLinks(newName, table);
         UnaryOperator<ForeignKey> redirect =
                 key -> key.parentName().equals(oldName) ? key.withParent(newName, key.parentColumnNames()) : key;
         replaceReferences(oldName, (child, key) -> redirect.apply(key)).forEach(editor::putTable);
@@ -77,6 +132,7 @@ public final class TableEdits {
         draft.replaceForeignKeys(redirect);
         editor.removeTable(oldName);
         storeTable(draft.build(table, editor::allocateId));
+        adoptedLinks.forEach(ForeignKeyLink::checkCollations);
     }
 
     /** Drops the tables and cancels their pending changes. With {@code foreignKeyChecks}, no child may remain. */

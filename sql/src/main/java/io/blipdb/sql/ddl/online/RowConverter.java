@@ -16,6 +16,7 @@ import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.IndexPart;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.ColumnChanges;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -25,7 +26,8 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.convert.Conversions;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +54,10 @@ public final class RowConverter {
         this.source = source;
         this.target = target;
         this.context = context;
-        this.mappings = IntStream.range(0, target.getColumns().size())
-                .mapToObj(this::createMapping)
-                .sorted(Comparator.comparing((ColumnMapping mapping) -> mapping.expression() != null))
-                .toList();
+        ColumnChanges changes = new ColumnChanges(source, target.getColumns());
+        this.mappings = sortByDependency(IntStream.range(0, target.getColumns().size())
+                .mapToObj(position -> createMapping(position, changes))
+                .toList());
         int position = target.findAutoIncrementPosition();
         boolean existed = position >= 0
                 && source.findAutoIncrementPosition() >= 0
@@ -178,17 +180,45 @@ public final class RowConverter {
         return new ColumnAssigner(column.name(), column.type()).assign(value, type, 1, context);
     }
 
-    private ColumnMapping createMapping(int position) {
+    private ColumnMapping createMapping(int position, ColumnChanges changes) {
         Column column = target.getColumns().get(position);
         int sourcePosition = findSourcePosition(position);
         String text = column.source().expression();
         boolean computed = isMigration()
                 ? isRebuild() && OutdatedValues.isRecomputedByMigration(column, source)
-                : isRebuild()
-                        && (column.isGenerated()
-                                || (sourcePosition < 0 && !column.source().isCurrentTimestamp(column.type())));
+                : isRebuild() && (column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column);
         Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, column.decodeMissingValue());
+    }
+
+    /** Returns {@code mappingsByPosition} in an order in which each computed column follows its operands. */
+    private List<ColumnMapping> sortByDependency(List<ColumnMapping> mappingsByPosition) {
+        List<ColumnMapping> sorted = new ArrayList<>();
+        BitSet visitedPositions = new BitSet();
+        mappingsByPosition.forEach(mapping -> addAfterOperands(mapping, mappingsByPosition, visitedPositions, sorted));
+        return List.copyOf(sorted);
+    }
+
+    private void addAfterOperands(
+            ColumnMapping mapping,
+            List<ColumnMapping> mappingsByPosition,
+            BitSet visitedPositions,
+            List<ColumnMapping> sorted) {
+        if (visitedPositions.get(mapping.position())) {
+            return;
+        }
+        visitedPositions.set(mapping.position());
+        String text = mapping.column().source().expression();
+        if (mapping.expression() != null && text != null) {
+            for (String name : TableExpressions.findColumnNames(text)) {
+                addAfterOperands(
+                        mappingsByPosition.get(target.findColumnPosition(name)),
+                        mappingsByPosition,
+                        visitedPositions,
+                        sorted);
+            }
+        }
+        sorted.add(mapping);
     }
 
     private int findSourcePosition(int targetPosition) {

@@ -7,6 +7,7 @@ import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.ColumnChanges;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -51,10 +52,11 @@ final class RowValidator {
                                     || nullableSlots.contains(column.slot())));
         }
         BitSet readPositions = (BitSet) notNullPositions.clone();
+        ColumnChanges changes = new ColumnChanges(source, target.getColumns());
         for (CheckConstraint check : target.getChecks()) {
             boolean canFail = isMigration
                     ? CollationVersions.affectsExpression(source, check.expression())
-                    : rebuilds || !source.getChecks().contains(check);
+                    : rebuilds || !source.getChecks().contains(check) || !changes.keepsResult(check.expression());
             if (check.enforced() && canFail) {
                 violationsByCheck.put(
                         check, TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));

@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.table;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
@@ -14,7 +16,6 @@ import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.AlterAction.AddColumn;
 import io.blipdb.sql.parser.tree.AlterAction.ChangeColumn;
 import io.blipdb.sql.parser.tree.AlterAction.ColumnPosition;
-import io.blipdb.sql.parser.tree.AlterAction.ConvertCharacterSet;
 import io.blipdb.sql.parser.tree.AlterAction.DropColumn;
 import io.blipdb.sql.parser.tree.AlterAction.RenameColumn;
 import io.blipdb.sql.parser.tree.AlterAction.SetColumnDefault;
@@ -23,21 +24,28 @@ import io.blipdb.sql.parser.tree.TableElement.IndexedColumn;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the column actions of one ALTER TABLE. They all name columns as they were before the statement. */
 final class ColumnAlteration {
     private final Table source;
     private final TableDraft draft;
+    private final @Nullable Collation conversionCollation;
     private final EvaluationContext context;
+    private final Set<Integer> redefinedSlots = new HashSet<>();
     private final Set<String> redefinedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-    ColumnAlteration(Table source, TableDraft draft, EvaluationContext context) {
+    /** {@code conversionCollation} is that of CONVERT TO CHARACTER SET, or null. */
+    ColumnAlteration(
+            Table source, TableDraft draft, @Nullable Collation conversionCollation, EvaluationContext context) {
+        this.conversionCollation = conversionCollation;
         this.source = source;
         this.draft = draft;
         this.context = context;
@@ -63,13 +71,18 @@ final class ColumnAlteration {
                 case SetColumnDefault set -> replaceColumn(set.name(), column -> setDefault(column, set));
                 case SetColumnVisibility set ->
                     replaceColumn(set.name(), column -> column.withVisibility(set.visible()));
-                case ConvertCharacterSet _ -> draft.columns.replaceAll(this::convertCharacterSet);
                 default -> {}
             }
         }
         if (draft.columns.isEmpty()) {
             throw new SqlException(ErrorCode.CANT_REMOVE_ALL_FIELDS);
         }
+        if (conversionCollation != null) {
+            draft.columns.replaceAll(column -> convertCharacterSet(column, conversionCollation));
+        }
+        draft.columns.replaceAll(column -> findSourceColumn(column) != null
+                ? column
+                : column.withSlot(column.slot(), ColumnFactory.computeMissingValue(column, context)));
         updateReferences();
     }
 
@@ -83,7 +96,7 @@ final class ColumnAlteration {
 
     private void addColumn(AddColumn action) {
         Column column = draft.createColumn(action.column(), context);
-        draft.columns.add(column.withSlot(draft.allocateSlot(), ColumnFactory.computeMissingValue(column, context)));
+        draft.columns.add(column.withSlot(draft.allocateSlot(), null));
         moveColumn(draft.columns.size() - 1, action.position());
     }
 
@@ -132,24 +145,38 @@ final class ColumnAlteration {
                                 column, action.defaultValue(), action.expressionDefault(), context));
     }
 
-    private Column convertCharacterSet(Column column) {
-        SqlType type = column.type();
-        if (type.family() != TypeFamily.STRING || type.collation().belongsToType()) {
+    private Column convertCharacterSet(Column column, Collation collation) {
+        SqlType oldType = column.type();
+        if (oldType.family() != TypeFamily.STRING || oldType.collation().belongsToType()) {
             return column;
         }
-        Collation collation = draft.getCollation();
-        if (type.isLargeObject()) {
-            long characterCount =
-                    type.length() / type.collation().getCharacterSet().getMaxBytesPerCharacter();
-            type = type.withLength(characterCount * collation.getCharacterSet().getMaxBytesPerCharacter());
+        SqlType type = oldType;
+        Column stored = findSourceColumn(column);
+        if (type.isLargeObject() && stored != null && stored.type().isLargeObject()) {
+            long characterCount = stored.type().length()
+                    / stored.type().collation().getCharacterSet().getMaxBytesPerCharacter();
+            type = type.withLength(Math.max(
+                    type.length(), characterCount * collation.getCharacterSet().getMaxBytesPerCharacter()));
         }
-        return redefineColumn(column, column.withType(type.withCollation(collation), column.nullable()));
+        for (String member : type.members()) {
+            if (collation != Collation.BINARY
+                    && !collation.getCharacterSet().replaceUnsupported(member).equals(member)) {
+                throw SqlException.unsupported("converting column " + column.name() + ", which has a member outside "
+                        + collation.getCharacterSet().getName());
+            }
+        }
+        Column converted = column.withType(type.withCollation(collation), column.nullable())
+                .withSlot(column.slot(), null);
+        Object defaultValue = column.decodeConstantDefault();
+        return defaultValue == null
+                ? converted
+                : converted.withSource(ColumnFactory.createConstantDefault(converted, defaultValue, oldType, context));
     }
 
-    /** If the stored format changes, every row is rewritten and no longer needs the missing value. */
-    private static Column redefineColumn(Column oldColumn, Column newColumn) {
-        boolean storedAlike = StorageAssignment.isStoredAlike(oldColumn.type(), newColumn.type());
-        return newColumn.withSlot(oldColumn.slot(), storedAlike ? oldColumn.encodedMissingValue() : null);
+    /** The missing value depends on the final type, so {@link TableDraft#build} assigns it. */
+    private Column redefineColumn(Column oldColumn, Column newColumn) {
+        redefinedSlots.add(oldColumn.slot());
+        return newColumn.withSlot(oldColumn.slot(), null);
     }
 
     private void updateReferences() {
@@ -159,8 +186,15 @@ final class ColumnAlteration {
                 checkUnreferenced(column.name());
             }
         }
-        draft.constraints.renameColumns(
-                name -> draft.columns.get(findOriginalColumn(name)).name());
+        draft.constraints.indexes.replaceAll(index -> index.withColumns(index.columns().stream()
+                .flatMap(part -> Stream.ofNullable(updateKeyPart(part)))
+                .toList()));
+        draft.constraints.indexes.removeIf(index -> index.columns().isEmpty());
+        draft.replaceForeignKeys(key -> key.withChild(
+                key.name(),
+                key.columnNames().stream()
+                        .map(name -> draft.columns.get(findOriginalColumn(name)).name())
+                        .toList()));
         draft.replaceForeignKeys(key -> key.parentName().equals(draft.getName())
                 ? key.withParent(
                         key.parentName(),
@@ -168,6 +202,41 @@ final class ColumnAlteration {
                                 .map(name -> getParentColumnName(key, name))
                                 .toList())
                 : key);
+    }
+
+    /**
+     * Returns {@code part} for the new columns, or null if it has lost its column. As in MySQL, a key part belongs to
+     * the first column that had its name, or that the statement adds under that name.
+     */
+    private @Nullable IndexedColumn updateKeyPart(IndexedColumn part) {
+        if (part.findExpression() != null) {
+            return part;
+        }
+        int position = Identifiers.findByName(
+                draft.columns,
+                column -> requireNonNullElse(findSourceColumn(column), column).name(),
+                part.name());
+        if (position < 0) {
+            return null;
+        }
+        Column column = draft.columns.get(position);
+        SqlType type = column.type();
+        int prefixLength = part.prefixLength();
+        if (findSourceColumn(column) != null) {
+            boolean fitsPrefix = type.isString() && !type.hasMembers() && prefixLength <= type.length();
+            prefixLength = fitsPrefix ? prefixLength : 0;
+        } else if (prefixLength == 0) {
+            // An added column inherits the length of the key part, which only a string can exceed.
+            SqlType oldType = source.getColumns()
+                    .get(source.findColumnPosition(part.name()))
+                    .type();
+            if (oldType.isString() && !oldType.hasMembers() && !oldType.isLargeObject()) {
+                prefixLength = (int) oldType.length();
+            } else if (oldType.kind() != type.kind()) {
+                throw new SqlException(ErrorCode.WRONG_SUB_KEY);
+            }
+        }
+        return new IndexedColumn(column.name(), prefixLength, part.descending());
     }
 
     private String getParentColumnName(ForeignKey selfReference, String oldName) {
@@ -185,9 +254,10 @@ final class ColumnAlteration {
     private void checkUnreferenced(String name) {
         for (Column column : draft.columns) {
             String text = column.source().expression();
-            boolean kept = source.getColumns().stream()
-                    .anyMatch(old -> old.slot() == column.slot()
-                            && Objects.equals(old.source().expression(), text));
+            Column old = findSourceColumn(column);
+            boolean kept = old != null
+                    && !redefinedSlots.contains(column.slot())
+                    && Objects.equals(old.source().expression(), text);
             if (text != null && kept && TableExpressions.findColumnNames(text).contains(name)) {
                 throw new SqlException(ErrorCode.DEPENDENT_BY_GENERATED_COLUMN, name);
             }
@@ -204,6 +274,11 @@ final class ColumnAlteration {
                 throw new SqlException(ErrorCode.DEPENDENT_BY_CHECK_CONSTRAINT, check.name(), name);
             }
         }
+    }
+
+    /** Returns what {@code column} was before the statement, or null if the statement adds it. */
+    private @Nullable Column findSourceColumn(Column column) {
+        return Iterables.find(source.getColumns(), old -> old.slot() == column.slot(), null);
     }
 
     /** Returns the position in the draft of the column that the source table calls {@code name}, or -1. */

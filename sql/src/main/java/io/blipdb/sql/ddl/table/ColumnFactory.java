@@ -84,12 +84,18 @@ final class ColumnFactory {
             // MariaDB allows such a default, and dumps are restored without strict mode.
             return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, value.text());
         }
+        return createConstantDefault(column, literalValue, literal.type(), context);
+    }
+
+    /** Returns the source for the default {@code value}, which must be valid for {@code column}. */
+    static ValueSource createConstantDefault(
+            Column column, Object value, SqlType valueType, EvaluationContext context) {
+        SqlType type = column.type();
         try {
             var strictContext = new StrictEvaluationContext(context);
             return ValueSource.ofConstant(
                     type,
-                    requireNonNull(new ColumnAssigner(column.name(), type)
-                            .assign(literalValue, literal.type(), 1, strictContext)));
+                    requireNonNull(new ColumnAssigner(column.name(), type).assign(value, valueType, 1, strictContext)));
         } catch (SqlException invalidValue) {
             throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name()).withCause(invalidValue);
         }

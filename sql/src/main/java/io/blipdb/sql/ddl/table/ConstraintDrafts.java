@@ -110,16 +110,13 @@ final class ConstraintDrafts {
         checks.add(new CheckConstraint(name, text, definition.enforced(), null));
     }
 
+    /** Removes the checks of the column alone. Its key parts remain, because another column may take its name. */
     void removeColumn(String columnName) {
         for (ForeignKey foreignKey : foreignKeys) {
             if (Identifiers.containsName(foreignKey.columnNames(), columnName)) {
                 throw new SqlException(ErrorCode.FK_COLUMN_CANNOT_DROP, columnName, foreignKey.name());
             }
         }
-        indexes.replaceAll(index -> index.withColumns(index.columns().stream()
-                .filter(column -> !column.name().equalsIgnoreCase(columnName))
-                .toList()));
-        indexes.removeIf(index -> index.columns().isEmpty());
         checks.removeIf(check -> {
             Set<String> columnNames = TableExpressions.findColumnNames(check.expression());
             return check.isDeclared() && columnNames.size() == 1 && columnNames.contains(columnName);
@@ -158,11 +155,7 @@ final class ConstraintDrafts {
         }
     }
 
-    boolean areForeignKeysIndexed() {
-        return foreignKeys.stream().allMatch(key -> isIndexed(key.columnNames()));
-    }
-
-    private boolean isIndexed(List<String> columnNames) {
+    boolean isIndexed(List<String> columnNames) {
         return indexes.stream().anyMatch(index -> index.supportsForeignKey(columnNames));
     }
 

@@ -63,7 +63,7 @@ public final class ExpressionRules {
                     || (!column.isGenerated()
                             && operand.source().expression() != null
                             && !operand.source().isCurrentTimestamp(operand.type()));
-            if (computedLater && position >= table.findColumnPosition(column.name())) {
+            if (computedLater && !column.isHidden() && position >= table.findColumnPosition(column.name())) {
                 throw new SqlException(ErrorCode.GENERATED_COLUMN_NON_PRIOR);
             }
         }

@@ -12,6 +12,7 @@ import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -22,7 +23,10 @@ import java.util.Map;
 public final class ForeignKeyRules {
     private ForeignKeyRules() {}
 
-    /** Checks that {@code parent} has an index that {@code foreignKey} of {@code child} can refer to. */
+    /**
+     * Checks that {@code parent} has an index that {@code foreignKey} of {@code child} can refer to. Text may differ in
+     * its collation, because the two tables are converted one after the other.
+     */
     public static void checkParent(ForeignKey foreignKey, Table child, Table parent) {
         for (int i = 0; i < foreignKey.columnNames().size(); i++) {
             String parentColumnName = foreignKey.parentColumnNames().get(i);
@@ -31,8 +35,9 @@ public final class ForeignKeyRules {
                         ErrorCode.FK_NO_COLUMN_PARENT, parentColumnName, foreignKey.name(), parent.getName());
             }
             Column childColumn = getColumn(child, foreignKey.columnNames().get(i));
-            if (!areCompatible(
-                    childColumn.type(), getColumn(parent, parentColumnName).type())) {
+            SqlType parentType = getColumn(parent, parentColumnName).type();
+            if (!areCompatible(childColumn.type(), parentType)
+                    && !(isPlainText(child, childColumn.type()) && isPlainText(parent, parentType))) {
                 throw new SqlException(
                         ErrorCode.FK_INCOMPATIBLE_COLUMNS, childColumn.name(), parentColumnName, foreignKey.name());
             }
@@ -44,6 +49,19 @@ public final class ForeignKeyRules {
         // Release 0.1.0 and the migration of its tables look a parent up by its complete key.
         if (!side.isUniqueKey() && parent.getDefinition().collationVersion() == CollationVersion.VERSION_1) {
             throw new SqlException(ErrorCode.FK_NO_UNIQUE_INDEX_PARENT, foreignKey.name(), parent.getName());
+        }
+    }
+
+    /** Checks what {@link #checkParent}, which must have passed, leaves open. */
+    public static void checkCollations(ForeignKey foreignKey, Table child, Table parent) {
+        for (int i = 0; i < foreignKey.columnNames().size(); i++) {
+            Column childColumn = getColumn(child, foreignKey.columnNames().get(i));
+            Column parentColumn =
+                    getColumn(parent, foreignKey.parentColumnNames().get(i));
+            if (!areCompatible(childColumn.type(), parentColumn.type())) {
+                throw new SqlException(
+                        ErrorCode.FK_INCOMPATIBLE_COLUMNS, childColumn.name(), parentColumn.name(), foreignKey.name());
+            }
         }
     }
 
@@ -109,6 +127,15 @@ public final class ForeignKeyRules {
 
     private static Column getColumn(Table table, String name) {
         return table.getColumns().get(table.findColumnPosition(name));
+    }
+
+    /** The collation migration expects equal collations, so a table that awaits it has no such column. */
+    private static boolean isPlainText(Table table, SqlType type) {
+        return table.getDefinition().collationVersion() != CollationVersion.VERSION_1
+                && type.isString()
+                && !type.hasMembers()
+                && type.collation() != Collation.BINARY
+                && !type.collation().belongsToType();
     }
 
     /** A value of either type must be a valid key value of the other. */

@@ -2,17 +2,16 @@ package io.blipdb.sql.ddl.table;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.StoredValues;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,24 +73,28 @@ final class StorageAssignment {
     }
 
     private boolean needsRebuild(Table table) {
-        Map<Integer, Column> oldColumns = Maps.uniqueIndex(table.getColumns(), Column::slot);
         return !EntryFormat.of(table.getPrimaryIndex(), table.getColumns())
                         .equals(EntryFormat.of(indexes.getFirst(), columns))
-                || columns.stream().anyMatch(column -> needsNewValues(oldColumns.get(column.slot()), column));
+                || columns.stream().anyMatch(new ColumnChanges(table, columns)::needsNewValues);
     }
 
-    private static boolean needsNewValues(@Nullable Column oldColumn, Column column) {
-        ValueSource valueSource = column.source();
-        if (oldColumn == null) {
-            return valueSource.kind() != ValueSource.Kind.NONE
-                    && valueSource.kind() != ValueSource.Kind.CONSTANT
-                    && !valueSource.isCurrentTimestamp(column.type());
+    /**
+     * Returns the final {@code column} with the value of the rows of {@code source} that do not store it. If its stored
+     * format changes, every row is rewritten and needs none.
+     */
+    static Column assignMissingValue(Table source, Column column) {
+        for (Column oldColumn : source.getColumns()) {
+            if (oldColumn.slot() == column.slot()) {
+                boolean storedAlike = isStoredAlike(oldColumn.type(), column.type());
+                return column.withSlot(column.slot(), storedAlike ? oldColumn.encodedMissingValue() : null);
+            }
         }
-        boolean keepsGeneration =
-                oldColumn.isGenerated() && Objects.equals(oldColumn.source().expression(), valueSource.expression());
-        return !isStoredAlike(oldColumn.type(), column.type())
-                || (column.isAutoIncrement() && !oldColumn.isAutoIncrement())
-                || (column.isGenerated() && !keepsGeneration);
+        // A primary key can make an added column NOT NULL.
+        return column.source().kind() == ValueSource.Kind.NONE && !column.nullable()
+                ? column.withSlot(
+                        column.slot(),
+                        StoredValues.encodeValue(column.type(), Values.getImplicitDefault(column.type())))
+                : column;
     }
 
     /** Returns whether every value of {@code oldType} is valid for {@code newType}, with the same row and key bytes. */

@@ -1,16 +1,18 @@
 package io.blipdb.sql.ddl.table;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.primitives.Booleans;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.AlterAction.AddConstraint;
-import io.blipdb.sql.parser.tree.AlterAction.ConvertCharacterSet;
 import io.blipdb.sql.parser.tree.AlterAction.DropCheck;
 import io.blipdb.sql.parser.tree.AlterAction.DropConstraint;
 import io.blipdb.sql.parser.tree.AlterAction.DropForeignKey;
@@ -22,14 +24,19 @@ import io.blipdb.sql.parser.tree.AlterAction.SetOptions;
 import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableOptions;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
-/** Applies the actions of ALTER TABLE as MySQL does: to existing constraints, then to columns, then new constraints. */
+/**
+ * Applies the actions of ALTER TABLE in MySQL's order, whatever theirs: dropped constraints, columns, changed indexes,
+ * and then new constraints. Names refer to the table before the statement.
+ */
 public final class TableAlteration {
     private final TableDraft draft;
     private final ConstraintDrafts constraints;
+    private final Set<Integer> renamedPositions = new HashSet<>();
 
     private TableAlteration(TableDraft draft) {
         this.draft = draft;
@@ -39,8 +46,14 @@ public final class TableAlteration {
     /** Returns {@code source} after all {@code actions} except RENAME TO, which also affects other tables. */
     public static TableDraft applyActions(Table source, List<AlterAction> actions, EvaluationContext context) {
         TableDraft draft = TableDraft.of(source);
-        actions.forEach(new TableAlteration(draft)::alterExistingObject);
-        new ColumnAlteration(source, draft, context).applyActions(actions);
+        TableAlteration alteration = new TableAlteration(draft);
+        CollationOptions collations = new CollationOptions(actions);
+        actions.forEach(alteration::applyOptionsOrDrop);
+        draft.setCollation(requireNonNullElse(
+                collations.getTableCollation(), source.getDefinition().collation()));
+        new ColumnAlteration(source, draft, collations.getConversionCollation(), context).applyActions(actions);
+        alteration.renameIndexes(actions);
+        actions.forEach(alteration::setConstraintState);
         for (AlterAction action : actions) {
             if (action instanceof AddConstraint(TableElement constraint)) {
                 draft.addElement(constraint, context);
@@ -50,12 +63,22 @@ public final class TableAlteration {
                 draft.reportEngineSubstitution(options, context);
             }
         }
-        for (AlterAction action : actions) {
-            if (action instanceof DropIndex(String name) && !draft.constraints.areForeignKeysIndexed()) {
-                throw new SqlException(ErrorCode.DROP_INDEX_FK, name);
+        for (ForeignKey key : draft.constraints.foreignKeys) {
+            if (!draft.constraints.isIndexed(key.columnNames())) {
+                throw new SqlException(ErrorCode.DROP_INDEX_FK, findIndexName(source, key));
             }
         }
         return draft;
+    }
+
+    /** Returns the name of the index that {@code key} has in {@code source}, or else the name of {@code key}. */
+    private static String findIndexName(Table source, ForeignKey key) {
+        ForeignKey original = source.getForeignKeys().stream()
+                .filter(old -> old.name().equals(key.name()))
+                .findFirst()
+                .orElse(key);
+        Side side = Side.find(source, original.columnNames());
+        return side == null ? key.name() : side.index().getIndex().name();
     }
 
     /** Returns whether a column changes its type other than by widening it or by another collation. */
@@ -67,11 +90,9 @@ public final class TableAlteration {
                                         old.type().withCollation(column.type().collation()), column.type())));
     }
 
-    private void alterExistingObject(AlterAction action) {
+    private void applyOptionsOrDrop(AlterAction action) {
         switch (action) {
             case SetOptions(TableOptions options) -> draft.applyOptions(options);
-            case ConvertCharacterSet convert ->
-                draft.applyOptions(new TableOptions(null, convert.characterSet(), convert.collation(), null, null));
             case DropIndex(String name) ->
                 constraints.indexes.remove(
                         getPosition(constraints.indexes, IndexDraft::name, name, ErrorCode.CANT_DROP_FIELD_OR_KEY));
@@ -80,18 +101,40 @@ public final class TableAlteration {
                         getPosition(constraints.foreignKeys, ForeignKey::name, name, ErrorCode.CANT_DROP_FIELD_OR_KEY));
             case DropCheck(String name) -> constraints.checks.remove(getCheckPosition(name));
             case DropConstraint(String name) -> dropConstraint(name);
-            case RenameIndex(String oldName, String newName) ->
-                replaceIndex(
-                        ConstraintDrafts.checkIndexName(oldName),
-                        index -> index.withAttributes(ConstraintDrafts.checkIndexName(newName), index.visible()));
-            case SetIndexVisibility(String name, boolean visible) ->
-                replaceIndex(name, index -> index.withAttributes(index.name(), visible));
-            case SetCheckEnforcement(String name, boolean enforced) -> {
-                CheckConstraint check = constraints.checks.remove(getCheckPosition(name));
-                constraints.checks.add(
-                        new CheckConstraint(check.name(), check.expression(), enforced, check.partitionScheme()));
-            }
             default -> {}
+        }
+    }
+
+    /** Renames all indexes at once, so that one can take the old name of another. */
+    private void renameIndexes(List<AlterAction> actions) {
+        List<IndexDraft> originals = List.copyOf(constraints.indexes);
+        for (AlterAction action : actions) {
+            if (action instanceof RenameIndex(String oldName, String newName)) {
+                int position =
+                        Identifiers.findByName(originals, IndexDraft::name, ConstraintDrafts.checkIndexName(oldName));
+                if (position < 0 || !renamedPositions.add(position)) {
+                    throw createUnknownIndexError(oldName);
+                }
+                IndexDraft index = originals.get(position);
+                constraints.indexes.set(
+                        position, index.withAttributes(ConstraintDrafts.checkIndexName(newName), index.visible()));
+            }
+        }
+    }
+
+    /** As in MySQL, ALTER INDEX cannot name a renamed index. */
+    private void setConstraintState(AlterAction action) {
+        if (action instanceof SetIndexVisibility(String name, boolean visible)) {
+            int position = Identifiers.findByName(constraints.indexes, IndexDraft::name, name);
+            if (position < 0 || renamedPositions.contains(position)) {
+                throw createUnknownIndexError(name);
+            }
+            IndexDraft index = constraints.indexes.get(position);
+            constraints.indexes.set(position, index.withAttributes(index.name(), visible));
+        } else if (action instanceof SetCheckEnforcement(String name, boolean enforced)) {
+            CheckConstraint check = constraints.checks.remove(getCheckPosition(name));
+            constraints.checks.add(
+                    new CheckConstraint(check.name(), check.expression(), enforced, check.partitionScheme()));
         }
     }
 
@@ -109,13 +152,9 @@ public final class TableAlteration {
         }
     }
 
-    private void replaceIndex(String name, UnaryOperator<IndexDraft> replacement) {
-        int position = Identifiers.findByName(constraints.indexes, IndexDraft::name, name);
-        if (position < 0) {
-            throw new SqlException(
-                    ErrorCode.KEY_DOES_NOT_EXITS, name, draft.getName().name());
-        }
-        constraints.indexes.set(position, replacement.apply(constraints.indexes.get(position)));
+    private SqlException createUnknownIndexError(String name) {
+        return new SqlException(
+                ErrorCode.KEY_DOES_NOT_EXITS, name, draft.getName().name());
     }
 
     private int getCheckPosition(String name) {

@@ -153,6 +153,9 @@ public final class TableDraft {
         FunctionalKeyParts.addColumns(this, source);
         completePrimaryKey(source);
         columns.replaceAll(column -> column.atCollationVersion(collationVersion));
+        if (source != null) {
+            columns.replaceAll(column -> StorageAssignment.assignMissingValue(source, column));
+        }
         List<Index> indexes = IndexRules.resolveIndexes(constraints.indexes, columns);
         constraints.renameColumns(column -> columns.get(Identifiers.findByName(columns, Column::name, column))
                 .name());
@@ -189,8 +192,8 @@ public final class TableDraft {
         return nextSlot++;
     }
 
-    Collation getCollation() {
-        return collation;
+    void setCollation(Collation newCollation) {
+        collation = newCollation;
     }
 
     QualifiedName getName() {

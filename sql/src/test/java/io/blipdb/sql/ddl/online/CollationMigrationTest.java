@@ -45,6 +45,18 @@ class CollationMigrationTest {
     private final CollationMigration migration = new CollationMigration(transactions, LATE_CLOCK);
 
     @Test
+    void widenedColumnOfAnUnmigratedTableKeepsItsValueInOlderRows() {
+        createAtVersion1(
+                "CREATE TABLE t (id INT PRIMARY KEY)",
+                "INSERT INTO t VALUES (1)",
+                "ALTER TABLE t ADD name VARCHAR(3) NOT NULL DEFAULT 'EUR'");
+
+        client.execute("ALTER TABLE t MODIFY name VARCHAR(9) NOT NULL");
+
+        assertThat(client.queryRow("SELECT name FROM t")).isEqualTo("EUR");
+    }
+
+    @Test
     void onlyIndexesOnTextAreRebuiltAndComparisonsSwitchWithThem() {
         createAtVersion1("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) UNIQUE, n INT, KEY (n))");
         client.execute("INSERT INTO t VALUES (1, " + STRAIGHT + ", 1)");
