@@ -16,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rollup the slots of WITH ROLLUP, or null
  * @param readsFirstRow whether any column is used outside the aggregates
+ * @param dependsOnRowOrder whether such a column can differ within a group, or an aggregate lists its rows
  */
 public record Grouping(
-        List<Expression> keys, List<Result> results, SortedAggregation.@Nullable Rollup rollup, boolean readsFirstRow) {
+        List<Expression> keys,
+        List<Result> results,
+        SortedAggregation.@Nullable Rollup rollup,
+        boolean readsFirstRow,
+        boolean dependsOnRowOrder) {
     /**
      * One aggregate and the slot of its result.
      *

@@ -55,6 +55,13 @@ public record QueryBlock(
         }
     }
 
+    @Override
+    public boolean dependsOnRowOrder() {
+        return limit != null
+                || (grouping != null && grouping.dependsOnRowOrder())
+                || windows.stream().anyMatch(Window::dependsOnRowOrder);
+    }
+
     private boolean returnsJoinedRows() {
         return grouping == null && having.isEmpty() && windows.isEmpty() && !distinct && limit == null;
     }

@@ -24,6 +24,11 @@ public interface Relation {
     /** Adds to {@code columnPositions} the columns whose values follow from the values of those already in it. */
     default void addDeterminedColumns(BitSet columnPositions) {}
 
+    /** Returns whether the rows, and not only their order, can depend on the order in which a plan reads its input. */
+    default boolean dependsOnRowOrder() {
+        return false;
+    }
+
     /** Records that an expression reads the column. */
     default void markColumnRead(int position) {}
 

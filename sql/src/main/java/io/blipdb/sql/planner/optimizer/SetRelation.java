@@ -92,6 +92,11 @@ public final class SetRelation implements Relation {
     }
 
     @Override
+    public boolean dependsOnRowOrder() {
+        return operands.stream().anyMatch(Relation::dependsOnRowOrder);
+    }
+
+    @Override
     public Plan planAccess(List<Restriction> restrictions) {
         List<Plan> plans = operands.stream()
                 .map(operand -> operand.planAccess(translateRestrictions(restrictions, operand))

@@ -12,8 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** The window functions of a query block that share {@code partitionKeys} and {@code orderKeys}, by result slot. */
-public record Window(List<Expression> partitionKeys, List<SortKey> orderKeys, Map<Integer, WindowFunction> functions) {
+/**
+ * The window functions of a query block that share {@code partitionKeys} and {@code orderKeys}, by result slot.
+ *
+ * @param dependsOnRowOrder whether one of them tells apart the rows that have equal keys
+ */
+public record Window(
+        List<Expression> partitionKeys,
+        List<SortKey> orderKeys,
+        Map<Integer, WindowFunction> functions,
+        boolean dependsOnRowOrder) {
     RowSource createOperator(RowSource input, FrameSlots inputSlots) {
         List<SortKey> keys = new ArrayList<>();
         partitionKeys.forEach(key -> keys.add(new SortKey(key, false)));

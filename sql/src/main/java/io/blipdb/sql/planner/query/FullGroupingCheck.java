@@ -20,6 +20,10 @@ final class FullGroupingCheck {
         uses.add(new Use(column, clause, expressionNumber));
     }
 
+    boolean usesOnly(Set<TableColumn> columns) {
+        return uses.stream().allMatch(use -> columns.contains(use.column));
+    }
+
     void verifyUses(Set<TableColumn> determinedColumns, boolean hasGroupBy, PlanningContext context) {
         for (Use use : uses) {
             // Without GROUP BY there is one row, so its order is irrelevant.

@@ -43,6 +43,7 @@ final class GroupBinder {
     private boolean isInAggregate;
     private boolean allowsAnyColumn;
     private boolean readsFirstRow;
+    private boolean readsAnyValue;
 
     GroupBinder(SelectScope scope) {
         this.scope = scope;
@@ -66,7 +67,7 @@ final class GroupBinder {
         return isGrouped() && calls.stream().noneMatch(GroupBinder::listsRows);
     }
 
-    private static boolean listsRows(AggregateCall call) {
+    static boolean listsRows(AggregateCall call) {
         return Stream.of("GROUP_CONCAT", "JSON_ARRAYAGG", "JSON_OBJECTAGG").anyMatch(call.name()::equalsIgnoreCase);
     }
 
@@ -124,6 +125,7 @@ final class GroupBinder {
         if (keyIndex < 0 && !isCallOf(node, "ANY_VALUE")) {
             return null;
         }
+        readsAnyValue |= keyIndex < 0;
         allowsAnyColumn = true;
         Expression expression = scope.bindExpression(node);
         allowsAnyColumn = false;
@@ -154,7 +156,8 @@ final class GroupBinder {
             FunctionalDependencies.addDeterminedColumns(joins, determined);
         }
         check.verifyUses(determined, !keys.isEmpty(), scope.getState().getContext());
-        return new Grouping(keys, results, rollup, readsFirstRow);
+        boolean dependsOnRowOrder = readsAnyValue || !check.usesOnly(determined) || !ignoresRowOrder();
+        return new Grouping(keys, results, rollup, readsFirstRow, dependsOnRowOrder);
     }
 
     private boolean seesGroups() {

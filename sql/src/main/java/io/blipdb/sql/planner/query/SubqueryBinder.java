@@ -14,6 +14,7 @@ import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.MaterializedRelation;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.SubqueryPlanner;
 import io.blipdb.sql.type.SqlType;
@@ -107,7 +108,7 @@ final class SubqueryBinder {
             // MySQL compares a quotient of aggregates with all its digits.
             scope.getState().disableRounding(query);
         }
-        return bindQuery(query)
+        return bindQuery(query, true)
                 .planMembership(operands.value(), (operands.dependencies() & Dependencies.VOLATILE) != 0);
     }
 
@@ -122,10 +123,18 @@ final class SubqueryBinder {
     }
 
     private SubqueryPlanner bindQuery(Query query) {
+        return bindQuery(query, false);
+    }
+
+    /** {@code isMembershipTest} if the planner may evaluate an uncorrelated {@code query} by several plans. */
+    private SubqueryPlanner bindQuery(Query query, boolean isMembershipTest) {
         BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> scope.getQueryBinder()
                 .bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY));
-        SubqueryPlanner planner =
-                new SubqueryPlanner(scope.getState(), bound.value(), bound.dependencies() != Dependencies.NONE);
+        boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
+        Relation relation = isMembershipTest && !isCorrelated && bound.value().dependsOnRowOrder()
+                ? new MaterializedRelation(scope.getState(), bound.value())
+                : bound.value();
+        SubqueryPlanner planner = new SubqueryPlanner(scope.getState(), relation, isCorrelated);
         planners.put(query, planner);
         return planner;
     }

@@ -27,6 +27,7 @@ import io.blipdb.sql.planner.optimizer.ComputedRelation;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.DerivedRelation;
 import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.MaterializedRelation;
 import io.blipdb.sql.planner.optimizer.Plan;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.PlanningState;
@@ -88,7 +89,7 @@ final class TableBinder {
             return new NamedRelation(
                     new TableName(null, alias),
                     renameColumns(
-                            materializeIfVolatile(commonTable::bindUse, commonTable.getResultSlot()),
+                            materializeIfUnrepeatable(commonTable::bindUse, commonTable.getResultSlot(), true),
                             commonTable.getColumnNames()));
         }
         QualifiedName name = environment.qualifyName(table.name(), context);
@@ -97,7 +98,7 @@ final class TableBinder {
         }
         return new NamedRelation(
                 new TableName(name.database(), alias),
-                bindSchemaObject(name, table.indexHints(), findLockingClause(alias)));
+                bindSchemaObject(name, table.indexHints(), findLockingClause(new TableName(name.database(), alias))));
     }
 
     /** Checks that each table that a locking clause names is one of {@code tables}. */
@@ -111,13 +112,16 @@ final class TableBinder {
         }
     }
 
-    private @Nullable LockingClause findLockingClause(String alias) {
+    private @Nullable LockingClause findLockingClause(TableName table) {
         List<LockingClause> matches = lockingClauses.stream()
                 .filter(clause -> clause.tables().isEmpty()
-                        || clause.tables().stream().anyMatch(name -> name.name().equals(alias)))
+                        || clause.tables().stream()
+                                .anyMatch(name -> name.name().equals(table.name())
+                                        && (name.database() == null
+                                                || name.database().equals(table.database()))))
                 .toList();
         if (matches.size() > 1) {
-            throw new SqlException(ErrorCode.DUPLICATE_TABLE_LOCK, "`" + alias + "`");
+            throw new SqlException(ErrorCode.DUPLICATE_TABLE_LOCK, "`" + table.name() + "`");
         }
         return matches.isEmpty() ? environment.inheritedLocking() : matches.getFirst();
     }
@@ -205,18 +209,24 @@ final class TableBinder {
 
     private Relation bindQuery(Query query, Environment inner) {
         state.addDerivedTable(query);
-        return materializeIfVolatile(
+        return materializeIfUnrepeatable(
                 () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED),
-                state.allocateSlot());
+                state.allocateSlot(),
+                false);
     }
 
     /**
      * Binds a query. One with RAND() or a side effect is evaluated as written, and only once unless it is correlated.
+     * So is one that breaks ties, except that conditions on constants reach into it unless it {@code isShared}.
      */
-    private Relation materializeIfVolatile(Supplier<Relation> binding, int resultSlot) {
+    private Relation materializeIfUnrepeatable(Supplier<Relation> binding, int resultSlot, boolean isShared) {
         BlockScope.Tracked<Relation> bound = scope.trackDependencies(binding);
         Relation query = bound.value();
-        if ((bound.dependencies() & Dependencies.VOLATILE) == 0) {
+        boolean breaksTies = bound.dependencies() == Dependencies.NONE && query.dependsOnRowOrder();
+        if (breaksTies && !isShared) {
+            return new MaterializedRelation(state, query);
+        }
+        if (!breaksTies && (bound.dependencies() & Dependencies.VOLATILE) == 0) {
             return query;
         }
         IntStream.range(0, query.getColumns().size()).forEach(query::markColumnRead);
@@ -224,7 +234,7 @@ final class TableBinder {
         return new ComputedRelation(
                 query.getColumns(),
                 plan.rowCount(),
-                () -> bound.dependencies() == Dependencies.VOLATILE
+                () -> Dependencies.isSubset(bound.dependencies(), Dependencies.VOLATILE)
                         ? HashLookup.ofAllRows(plan.buildSource(), query.getValues(), resultSlot)
                         : plan.buildSource());
     }

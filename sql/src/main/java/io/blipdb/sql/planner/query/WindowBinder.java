@@ -30,12 +30,14 @@ import io.blipdb.sql.type.TypeKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one SELECT, and groups those that can share a sort. */
 final class WindowBinder {
     private static final Expression ONE = new Constant(1L, SqlType.BIGINT);
+    private static final Set<String> PEER_RANKING_FUNCTIONS = Set.of("RANK", "DENSE_RANK", "PERCENT_RANK", "CUME_DIST");
 
     private record SortSpecification(List<ExpressionNode> partitionBy, List<OrderItem> orderBy) {}
 
@@ -77,14 +79,25 @@ final class WindowBinder {
         }
         scope.setClause(Clause.WINDOW);
         WindowSpecification specification = resolveInheritance(call.window());
-        Window window = windows.computeIfAbsent(
-                new SortSpecification(specification.partitionBy(), specification.orderBy()), this::bindWindow);
+        SortSpecification sort = new SortSpecification(specification.partitionBy(), specification.orderBy());
+        Window window = windows.computeIfAbsent(sort, this::bindWindow);
+        if (!treatsPeersAlike(name, call.function(), specification.frame())) {
+            windows.put(sort, new Window(window.partitionKeys(), window.orderKeys(), window.functions(), true));
+        }
         WindowFrame frame = new WindowFrameBinder(scope, window.orderKeys()).bindFrame(specification.frame());
         TypedFunction typed = bindFunction(Ascii.toUpperCase(name), call.function(), frame);
         scope.setClause(enclosingClause);
         RowValue result = scope.getState().allocateValue(typed.type, typed.nullable);
         window.functions().put(result.index(), typed.function);
         return scope.markComputed(result);
+    }
+
+    private static boolean treatsPeersAlike(
+            String name, ExpressionNode function, WindowSpecification.@Nullable Frame frame) {
+        return function instanceof ExpressionNode.AggregateCall aggregate
+                ? !GroupBinder.listsRows(aggregate)
+                        && (frame == null || frame.unit() == WindowSpecification.FrameUnit.RANGE)
+                : PEER_RANKING_FUNCTIONS.contains(Ascii.toUpperCase(name));
     }
 
     private WindowSpecification resolveInheritance(WindowSpecification specification) {
@@ -119,7 +132,8 @@ final class WindowBinder {
                 specification.orderBy.stream()
                         .map(item -> new SortKey(bindValue(item.expression()), item.descending()))
                         .toList(),
-                new LinkedHashMap<>());
+                new LinkedHashMap<>(),
+                false);
     }
 
     private Expression bindValue(ExpressionNode node) {

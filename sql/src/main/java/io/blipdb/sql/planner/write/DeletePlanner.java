@@ -8,12 +8,15 @@ import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.executor.write.ReturningClause;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.WriteStatement.Delete;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Plans DELETE from one or several tables. */
 final class DeletePlanner {
@@ -21,9 +24,8 @@ final class DeletePlanner {
 
     static DeleteStatement planDelete(Delete delete, PlanningContext context) {
         RowSourcePlanner planner = new RowSourcePlanner(context, delete.with(), delete.tables());
-        List<SourceTable> sources = delete.targets().isEmpty()
-                ? planner.getTables()
-                : resolveTargets(delete.targets(), planner.getTables());
+        List<SourceTable> sources =
+                delete.targets().isEmpty() ? planner.getTables() : resolveTargets(delete, planner.getTables(), context);
         List<Target> targets = sources.stream()
                 .map(source -> {
                     TableWriter writer = TargetTables.markTarget(source, Privilege.DELETE, planner, context);
@@ -39,18 +41,43 @@ final class DeletePlanner {
                 returning);
     }
 
-    private static List<SourceTable> resolveTargets(List<TableName> names, List<SourceTable> tables) {
+    private static List<SourceTable> resolveTargets(Delete delete, List<SourceTable> tables, PlanningContext context) {
+        List<TableReference> references =
+                delete.tables().stream().flatMap(DeletePlanner::streamTables).toList();
         List<SourceTable> targets = new ArrayList<>();
-        for (TableName name : names) {
-            SourceTable target = tables.stream()
-                    .filter(table -> table.matchesName(name))
-                    .findFirst()
-                    .orElseThrow(() -> new SqlException(ErrorCode.UNKNOWN_TABLE, name.name(), "MULTI DELETE"));
-            if (targets.contains(target)) {
+        for (TableName name : delete.targets()) {
+            List<SourceTable> matches = IntStream.range(0, tables.size())
+                    .filter(index -> isNamed(tables.get(index), references.get(index), name, context))
+                    .mapToObj(tables::get)
+                    .toList();
+            if (matches.isEmpty()) {
+                throw name.database() == null && context.getDefaultDatabase() == null
+                        ? new SqlException(ErrorCode.NO_DB_ERROR)
+                        : new SqlException(ErrorCode.UNKNOWN_TABLE, name.name(), "MULTI DELETE");
+            }
+            if (matches.size() > 1 || targets.contains(matches.getFirst())) {
                 throw new SqlException(ErrorCode.NONUNIQ_TABLE, name.name());
             }
-            targets.add(target);
+            targets.add(matches.getFirst());
         }
         return targets;
+    }
+
+    /** Returns the tables of {@code reference} in the order in which they are bound. */
+    private static Stream<TableReference> streamTables(TableReference reference) {
+        return reference instanceof TableReference.Join join
+                ? Stream.concat(streamTables(join.left()), streamTables(join.right()))
+                : Stream.of(reference);
+    }
+
+    /** A target without a database is an alias, or else a table of the default database. */
+    private static boolean isNamed(
+            SourceTable table, TableReference reference, TableName target, PlanningContext context) {
+        if (table.getDatabaseName() == null
+                || !(reference instanceof TableReference.NamedTable named && named.alias() == null)) {
+            return target.database() == null && table.matchesName(target);
+        }
+        String database = target.database() != null ? target.database() : context.getDefaultDatabase();
+        return database != null && table.matchesName(new TableName(database, target.name()));
     }
 }

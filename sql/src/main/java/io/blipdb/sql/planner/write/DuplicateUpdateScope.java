@@ -120,6 +120,7 @@ final class DuplicateUpdateScope implements Scope {
             return ExpressionNodes.getChildren(node).stream().flatMap(this::findForeignColumns);
         }
         boolean inTarget = (column.table() == null || column.table().equals(table.getName()))
+                && (column.database() == null || column.database().equals(table.getDatabaseName()))
                 && table.findColumnPosition(column.name()) >= 0;
         return inTarget ? Stream.empty() : Stream.of(column);
     }
