@@ -23,13 +23,21 @@ public final class ArchivePruner {
             Map<String, Path> previousFilesByMember = new HashMap<>();
             for (Path file : ArchiveLayout.listFiles(List.of(archive), clusterId, suffix)) {
                 Path previousFile = previousFilesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
-                if (previousFile != null && makesPredecessorObsolete(file, resumeSeqno)) {
+                if (previousFile != null
+&& makesPredecessorObsolete(file, resumeSeqno)
+&& !hasLaterTimeMarks(previousFile, resumeSeqno)) {
                     deletedBytes += Files.size(previousFile);
                     Files.delete(previousFile);
                 }
             }
         }
         return deletedBytes;
+    }
+
+    /** The names of time files come from the clock, so after a jump a successor proves nothing about them. */
+    private static boolean hasLaterTimeMarks(Path file, long resumeSeqno) throws IOException {
+        return file.toString().endsWith(ArchiveLayout.TIMES_SUFFIX)
+                && TimeMark.readAll(file).stream().anyMatch(mark -> mark.seqno() >= resumeSeqno);
     }
 
     private static boolean makesPredecessorObsolete(Path file, long resumeSeqno) throws IOException {

@@ -8,15 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads the log of one cluster from the archives of one or more of its nodes, which fill each other's gaps. */
 public final class ArchiveReader {
-    /** A restore to a time may omit the commits of at most this interval before it. */
-    private static final long MAX_TIME_ERROR_MILLIS = 1000;
-
     /** A point in the log that includes every commit acknowledged before {@code completeUntil}. */
     public record TimedSeqno(long seqno, Instant completeUntil) {}
 
@@ -31,36 +27,8 @@ public final class ArchiveReader {
 
     /** Returns the last known point before which nothing was committed after {@code time}. */
     public TimedSeqno findSeqno(Instant time) throws IOException {
-        long millis = time.toEpochMilli();
-        Comparator<TimeMark> order = Comparator.comparingLong(TimeMark::seqno).thenComparingLong(TimeMark::startMillis);
-        TimeMark before = null;
-        TimeMark after = null;
-        for (Path file : ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.TIMES_SUFFIX)) {
-            try (var reader = new RecordReader(file)) {
-                for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
-                    TimeMark mark = TimeMark.decode(record);
-                    if (mark.endMillis() <= millis && (before == null || order.compare(mark, before) > 0)) {
-                        before = mark;
-                    } else if (mark.startMillis() > millis && (after == null || order.compare(mark, after) < 0)) {
-                        after = mark;
-                    }
-                }
-            }
-        }
-        if (before == null) {
-            throw new IllegalArgumentException("the archive records no time before " + time);
-        }
-        if (after != null && after.seqno() <= before.seqno()) {
-            return new TimedSeqno(before.seqno(), time);
-        }
-        Instant completeUntil = Instant.ofEpochMilli(before.startMillis());
-        checkArgument(
-                after != null && millis - before.startMillis() <= MAX_TIME_ERROR_MILLIS,
-                "the archive records no time between %s (seqno %s) and %s; use --until-seqno, or add another node's archive",
-                completeUntil,
-                before.seqno(),
-                after == null ? time : Instant.ofEpochMilli(after.endMillis()) + " (seqno " + after.seqno() + ")");
-        return new TimedSeqno(before.seqno(), completeUntil);
+        return new TimeResolver(time)
+                .findSeqno(ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.TIMES_SUFFIX));
     }
 
     /** Passes the entries from {@code firstSeqno} through {@code lastSeqno} in order, or throws at a missing one. */

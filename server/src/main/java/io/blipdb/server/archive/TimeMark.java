@@ -1,6 +1,10 @@
 package io.blipdb.server.archive;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Relates the log to a node's clock. Every commit that was acknowledged before {@code startMillis} is at or before
@@ -9,6 +13,16 @@ import java.nio.ByteBuffer;
 record TimeMark(long startMillis, long seqno, long endMillis) {
     static TimeMark decode(ByteBuffer record) {
         return new TimeMark(record.getLong(), record.getLong(), record.getLong());
+    }
+
+    static List<TimeMark> readAll(Path file) throws IOException {
+        List<TimeMark> marks = new ArrayList<>();
+        try (var reader = new RecordReader(file)) {
+            for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
+                marks.add(decode(record));
+            }
+        }
+        return marks;
     }
 
     byte[] encode() {

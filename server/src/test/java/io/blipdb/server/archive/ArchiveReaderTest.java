@@ -76,6 +76,41 @@ class ArchiveReaderTest {
     }
 
     @Test
+    void clockThatWasWrongAtAnotherTimeHasNoEffect() throws IOException {
+        writeTimeMarks(0, 9_000_000, 1, 20);
+        writeTimeMarks(0, 5_000_000, 101, 50);
+        writeTimeMarks(0, 1_000_000, 201, 20);
+
+        assertThat(findSeqno(5_002_050)).isEqualTo(121);
+    }
+
+    @Test
+    void timeThatAClockPassedTwiceIsRefused() throws IOException {
+        writeTimeMarks(0, 5_000_000, 101, 50);
+        writeTimeMarks(0, 5_000_030, 201, 50);
+
+        assertThatThrownBy(() -> findSeqno(5_002_050)).hasMessageContaining("a clock was wrong");
+    }
+
+    @Test
+    void skewedClocksRestoreNothingThatOneOfThemCallsLater() throws IOException {
+        writeTimeMarks(0, 5_000_000, 101, 50);
+        writeTimeMarks(1, 4_999_500, 101, 50);
+
+        assertThat(findSeqno(5_002_050)).isEqualTo(122);
+    }
+
+    @Test
+    void pruningKeepsTheTimesThatFollowAForwardClockJump() throws IOException {
+        writeTimeMarks(0, 9_000_000, 1, 20);
+        writeTimeMarks(0, 5_000_000, 101, 50);
+
+        ArchivePruner.pruneArchive(archive, CLUSTER_ID, 110);
+
+        assertThat(findSeqno(5_002_050)).isEqualTo(121);
+    }
+
+    @Test
     void pruningKeepsWhatFollowsTheBackupAndEachMembersNewestFile() throws IOException {
         for (long resumeSeqno = 0; resumeSeqno < 9; resumeSeqno++) {
             writeEntries(0, 1, 3);
@@ -115,6 +150,24 @@ class ArchiveReaderTest {
             Files.delete(file);
             assertThatThrownBy(writer::syncFile).hasMessageContaining("deleted while it was written");
         }
+    }
+
+    /** Writes one file with a mark for every 100 ms, and one commit between two marks. */
+    private void writeTimeMarks(int memberId, long firstMillis, long firstSeqno, int markCount) throws IOException {
+        try (RecordWriter writer =
+                ArchiveLayout.createFile(archive, CLUSTER_ID, firstMillis, memberId, ArchiveLayout.TIMES_SUFFIX)) {
+            for (long index = 0; index < markCount; index++) {
+                long millis = firstMillis + 100 * index;
+                writer.appendRecord(new TimeMark(millis, firstSeqno + index, millis + 5).encode());
+            }
+            writer.syncFile();
+        }
+    }
+
+    private long findSeqno(long millis) throws IOException {
+        return new ArchiveReader(List.of(archive), CLUSTER_ID)
+                .findSeqno(Instant.ofEpochMilli(millis))
+                .seqno();
     }
 
     private void writeEntries(int memberId, long firstSeqno, long lastSeqno) throws IOException {
