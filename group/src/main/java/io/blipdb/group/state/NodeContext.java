@@ -42,7 +42,7 @@ public record NodeContext(
         Timeouts timeouts = Timeouts.deriveFrom(config);
         ProtocolClock clock = new ProtocolClock(timeouts, idGenerator.getAsLong());
         Replica replica = new ReplicaLoader(config, log, witness, idGenerator, events)
-                .loadReplica(ResumePoint.decode(storePosition, config.members()), clock);
+                .loadReplica(ResumePoint.decode(storePosition, config.members()), storePosition.seqno(), clock);
         Peers peers = new Peers(config, replica, transport, clock, timeouts);
         peers.refreshMembers();
         return new NodeContext(

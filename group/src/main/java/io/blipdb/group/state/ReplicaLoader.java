@@ -42,7 +42,8 @@ final class ReplicaLoader {
         this.events = events;
     }
 
-    Replica loadReplica(ResumePoint point, ProtocolClock clock) {
+    /** {@code storeSeqno} is after {@code point} if the store was flushed between the fragments of a message. */
+    Replica loadReplica(ResumePoint point, long storeSeqno, ProtocolClock clock) {
         Metadata metadata = readMetadata();
         List<LogEntry> membershipEntries =
                 scanMembershipEntries(point.position().seqno() + 1);
@@ -61,7 +62,7 @@ final class ReplicaLoader {
             replica.learnCommitted(witnessed.committed());
         }
         if (config.startMode() == StartMode.FORCE_NEW_CLUSTER) {
-            forceNewCluster(replica);
+            forceNewCluster(replica, storeSeqno);
         }
         checkNotForeignSingleMember(replica.getMembership(), replica.getIncarnation());
         return replica;
@@ -150,10 +151,10 @@ final class ReplicaLoader {
                 config.members().size());
     }
 
-    private void forceNewCluster(Replica replica) {
+    private void forceNewCluster(Replica replica, long storeSeqno) {
         long clusterId = (idGenerator.getAsLong() & ~LINEAGE_MASK)
                 | (replica.getMembership().clusterId() & LINEAGE_MASK);
-        long seqno = log.getLastSeqno();
+        long seqno = Math.max(log.getLastSeqno(), storeSeqno);
         Membership unformed = Membership.createUnformed(
                         clusterId, config.members(), replica.getMembership().viewId() + 1)
                 .withClusterVersion(replica.getMembership().clusterVersion());
@@ -161,6 +162,11 @@ final class ReplicaLoader {
         // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
         replica.assignClusterId(clusterId);
         replica.confirmDisk();
+        // No entry up to the store's seqno is delivered, so the new cluster's entries must follow it.
+        while (log.getLastSeqno() < seqno) {
+            replica.appendEntry(
+                    new LogEntry(log.getLastSeqno() + 1, replica.getPromisedEpoch(), Payloads.createEpochStart()));
+        }
         replica.appendEntry(new LogEntry(seqno + 1, replica.getPromisedEpoch(), MembershipCodec.encode(unformed)));
         events.emit(
                 GroupEvent.Kind.WARNING,
