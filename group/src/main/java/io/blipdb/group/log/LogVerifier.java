@@ -16,11 +16,13 @@ final class LogVerifier {
     private final LogDirectory directory;
     private final Manifest stored;
     private final EpochIndex epochs;
+    private final boolean isReadOnly;
     private Verdict verdict;
     private String detail;
     private long lastSeqno;
 
-    private LogVerifier(LogDirectory directory, Manifest stored) {
+    private LogVerifier(LogDirectory directory, Manifest stored, boolean isReadOnly) {
+        this.isReadOnly = isReadOnly;
         this.directory = directory;
         this.stored = stored;
         epochs = new EpochIndex(stored.epochByStartSeqno());
@@ -38,7 +40,13 @@ final class LogVerifier {
         // A killed process may have left one copy stale, and files are reused on the basis of this one.
         directory.sync();
         manifestStore.write(stored);
-        return new LogVerifier(directory, stored).verifySegments(fileIdentity);
+        return new LogVerifier(directory, stored, false).verifySegments(fileIdentity, stored.requiredSeqno());
+    }
+
+    /** Verifies the entries from {@code firstSeqno} on, and those that a start would, without changing any. */
+    static Result inspectLog(LogDirectory directory, Manifest stored, long firstSeqno) throws IOException {
+        return new LogVerifier(directory, stored, true)
+                .verifySegments(stored.fileIdentity(), Math.min(firstSeqno, stored.requiredSeqno()));
     }
 
     /** Deletes the segments, whose checksum salts are unknown and may be assigned again. */
@@ -60,7 +68,7 @@ final class LogVerifier {
                 hadData ? "both copies of the log manifest are unreadable" : "the log is empty");
     }
 
-    private Result verifySegments(long fileIdentity) throws IOException {
+    private Result verifySegments(long fileIdentity, long firstSeqno) throws IOException {
         if (verdict == Verdict.INTACT && fileIdentity != stored.fileIdentity()) {
             verdict = Verdict.RESTORED_COPY;
             detail = "the log files were copied or restored since they were last written";
@@ -69,7 +77,7 @@ final class LogVerifier {
         for (int index = 0; index < segments.size(); index++) {
             long endSeqno =
                     index + 1 < segments.size() ? segments.get(index + 1).firstSeqno() : Long.MAX_VALUE;
-            if (endSeqno > stored.requiredSeqno() && !scanSegment(segments.get(index), endSeqno)) {
+            if (endSeqno > firstSeqno && !scanSegment(segments.get(index), endSeqno)) {
                 verdict = Verdict.DAMAGED;
                 detail = "synced log entry " + (lastSeqno + 1) + " in "
                         + segments.get(index).getFileName() + " is missing or has a bad checksum";
@@ -98,7 +106,7 @@ final class LogVerifier {
                 epochs.add(entry);
             }
             lastSeqno = scanner.getNextSeqno() - 1;
-            if (endSeqno == Long.MAX_VALUE) {
+            if (endSeqno == Long.MAX_VALUE && !isReadOnly) {
                 scanner.rewriteUnsyncedEntries();
             }
             return endSeqno == Long.MAX_VALUE

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
-import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.log.FileSystemLogDirectory;
 import io.blipdb.group.log.LogExecutors;
@@ -36,9 +35,6 @@ public final class GroupRuntime implements Closeable {
     /** Where the member keeps its log and listens for peers. */
     public record Options(
             Path logDirectory, LogOptions logOptions, Witness witness, InetSocketAddress address, PeerTls tls) {}
-
-    /** The newest entry of the log. */
-    public record LogEnd(long epoch, long seqno) {}
 
     private final ExecutorService writer = Executors.newSingleThreadExecutor(createThreadFactory("log-writer"));
     private final ExecutorService reader = Executors.newSingleThreadExecutor(createThreadFactory("log-reader"));
@@ -92,12 +88,9 @@ public final class GroupRuntime implements Closeable {
     }
 
     /** Makes durable whatever earlier calls on the group have written. It never completes after a failure. */
-    public CompletableFuture<LogEnd> syncLog() {
-        CompletableFuture<LogEnd> result = new CompletableFuture<>();
-        loop.execute(() -> {
-            LogEnd end = new LogEnd(Epochs.getNumber(log.getEpoch(log.getLastSeqno())), log.getLastSeqno());
-            log.sync(() -> result.complete(end));
-        });
+    public CompletableFuture<?> syncLog() {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        loop.execute(() -> log.sync(() -> result.complete(true)));
         return result;
     }
 

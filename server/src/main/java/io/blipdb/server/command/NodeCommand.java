@@ -2,7 +2,7 @@ package io.blipdb.server.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.blipdb.group.runtime.GroupRuntime.LogEnd;
+import io.blipdb.group.log.LogInspector.LogEnd;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;

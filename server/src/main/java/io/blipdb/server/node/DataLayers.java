@@ -2,10 +2,17 @@ package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.log.FileSystemLogDirectory;
+import io.blipdb.group.log.LogInspector;
+import io.blipdb.group.log.LogInspector.LogEnd;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.runtime.GroupRuntime;
+import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.node.ReplicaOptions;
 import io.blipdb.server.config.DataDirectoryLock;
@@ -15,6 +22,7 @@ import io.blipdb.sql.changestream.LogWriter;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.storage.BallastFile;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
@@ -81,7 +89,7 @@ final class DataLayers implements Closeable {
                 storeDirectory,
                 new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()),
                 ballast::adjustTo);
-        var store = new BufferedStore(diskStore, resources.getStoreHeapBytes());
+        var store = new BufferedStore(diskStore, resources.getStoreHeapBytes(), storeDirectory);
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));
@@ -96,7 +104,7 @@ final class DataLayers implements Closeable {
     }
 
     void checkEmpty() {
-        if (Files.exists(logDirectory)) {
+        if (Files.exists(logDirectory) || Files.exists(storeDirectory)) {
             throw new IllegalArgumentException(
                     config.dataDirectory() + " already holds data; restore needs an empty data directory");
         }
@@ -108,9 +116,25 @@ final class DataLayers implements Closeable {
         return RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
     }
 
-    /** Deletes the log of a failed restore. The group must be closed. */
-    void deleteLog() {
+    /** Deletes what a failed restore has written. The group and the store must be closed. */
+    void deleteData() {
         Directories.deleteRecursively(logDirectory);
+        Directories.deleteRecursively(storeDirectory);
+    }
+
+    /** Verifies the store and the log after it, changes neither, and returns the last position that they hold. */
+    LogEnd verifyData() throws IOException {
+        RecoveryPoint point = RocksStore.verifyStore(storeDirectory);
+        DeliveryPosition position =
+                point.seqno() == 0 ? DeliveryPosition.INITIAL : PersistentState.decodePosition(point);
+        LogPosition resumePosition = ResumePoint.decode(
+                        position, config.toGroupConfig(StartMode.JOIN).members())
+                .position();
+        LogEnd end = new LogEnd(resumePosition.epoch(), resumePosition.seqno());
+        if (Files.exists(logDirectory)) {
+            end = LogInspector.findLogEnd(new FileSystemLogDirectory(logDirectory), end);
+        }
+        return new LogEnd(end.epoch(), Math.max(end.seqno(), position.seqno()));
     }
 
     private void reportFailure(Throwable cause) {

@@ -12,6 +12,7 @@ import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.admin.NodeControl;
 import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.storage.rocks.Backups;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,7 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
     @Override
     public long createBackup(Path directory) {
         long seqno = replica.createBackup(directory);
+        Backups.sealBackup(directory);
         LOGGER.info("Wrote a backup at seqno {} to {}", seqno, directory);
         return seqno;
     }

@@ -60,6 +60,7 @@ public final class Node {
         this.config = config;
         layers = closer.register(new DataLayers(config));
         new DivergenceMarker(config.dataDirectory()).checkAbsent();
+        new RestoreMarker(config.dataDirectory()).checkAbsent();
         NodeResources resources = layers.getResources();
         NativeMemoryTrimmer.startThread(resources.memoryBytes());
         HeapSizer.setTargetBytes(resources.getHeapTargetBytes());

@@ -7,13 +7,14 @@ import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.log.LogInspector.LogEnd;
 import io.blipdb.group.runtime.GroupRuntime;
-import io.blipdb.group.runtime.GroupRuntime.LogEnd;
 import io.blipdb.group.runtime.LogImporter;
 import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.config.NodeConfig;
-import io.blipdb.storage.rocks.RocksStore;
+import io.blipdb.storage.StorageException;
+import io.blipdb.storage.rocks.Backups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,12 +23,27 @@ import java.util.concurrent.CompletableFuture;
 
 /** Makes the data directory of a stopped node the origin of a new cluster of its configured members. */
 public final class OfflineRecovery {
+    @FunctionalInterface
+    private interface DataLoader {
+        void loadData(DataLayers layers) throws IOException;
+    }
+
     private OfflineRecovery() {}
 
-    /** Returns the end of the node's log. Among survivors, the highest epoch and then seqno loses the least. */
+    /**
+     * Verifies the node's data without changing it, and returns its last position. Among survivors, the highest epoch
+     * and then seqno loses the least.
+     */
     public static LogEnd readLogEnd(NodeConfig config) throws IOException {
         try (DataLayers layers = openLayers(config)) {
-            return syncLog(layers, layers.openGroup(StartMode.JOIN, _ -> {}));
+            new RestoreMarker(config.dataDirectory()).checkAbsent();
+            try {
+                return layers.verifyData();
+            } catch (IOException | StorageException failure) {
+                throw new IOException(
+                        "%s cannot be the origin of a cluster; use another survivor or a backup. %s"
+                                .formatted(config.local().name(), failure.getMessage()));
+            }
         }
     }
 
@@ -41,12 +57,9 @@ public final class OfflineRecovery {
 
     /** Fills the node's empty data directory from a backup, and returns the backup's seqno. */
     public static long restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
-        try (DataLayers layers = openLayers(config)) {
-            layers.checkEmpty();
-            long seqno = layers.restoreStore(backupDirectory);
-            assignNewClusterId(layers);
-            return seqno;
-        }
+        long seqno = readBackupPosition(backupDirectory).seqno();
+        restoreData(config, layers -> layers.restoreStore(backupDirectory));
+        return seqno;
     }
 
     /** Opens the part of {@code archives} that belongs to the cluster of a backup. */
@@ -74,25 +87,41 @@ public final class OfflineRecovery {
                 position.seqno(),
                 lastSeqno);
         LogPosition start = ResumePoint.decode(position, listMembers(config)).position();
-        try (DataLayers layers = openLayers(config)) {
-            layers.checkEmpty();
-        }
-        try (DataLayers layers = openLayers(config)) {
+        restoreData(config, layers -> {
             LogImporter importer = layers.openGroup(StartMode.JOIN, _ -> {}).startImport(start, layers.getFailure());
             archive.readEntries(start.seqno() + 1, lastSeqno, importer::appendEntry);
             importer.syncEntries();
             layers.restoreStore(backupDirectory);
+        });
+    }
+
+    /** Leaves a complete origin, an empty directory, or, if the process is killed, a {@link RestoreMarker}. */
+    private static void restoreData(NodeConfig config, DataLoader loader) throws IOException {
+        var marker = new RestoreMarker(config.dataDirectory());
+        try (DataLayers layers = openLayers(config)) {
+            if (marker.exists()) {
+                layers.deleteData();
+            }
+            layers.checkEmpty();
+            marker.create();
+        }
+        try {
+            try (DataLayers layers = openLayers(config)) {
+                loader.loadData(layers);
+            }
+            forceNewCluster(config);
         } catch (IOException | RuntimeException failure) {
             try (DataLayers layers = openLayers(config)) {
-                layers.deleteLog();
+                layers.deleteData();
+                marker.delete();
             }
             throw failure;
         }
-        forceNewCluster(config);
+        marker.delete();
     }
 
     private static DeliveryPosition readBackupPosition(Path backupDirectory) {
-        return PersistentState.decodePosition(RocksStore.readCheckpointRecoveryPoint(backupDirectory));
+        return PersistentState.decodePosition(Backups.readRecoveryPoint(backupDirectory));
     }
 
     private static List<Member> listMembers(NodeConfig config) {
@@ -113,12 +142,6 @@ public final class OfflineRecovery {
     private static void assignNewClusterId(DataLayers layers) throws IOException {
         GroupRuntime runtime = layers.openGroup(StartMode.FORCE_NEW_CLUSTER, _ -> {});
         layers.startReplica(runtime);
-        syncLog(layers, runtime);
-    }
-
-    private static LogEnd syncLog(DataLayers layers, GroupRuntime runtime) {
-        CompletableFuture<LogEnd> end = runtime.syncLog();
-        CompletableFuture.anyOf(layers.getFailure(), end).join();
-        return end.join();
+        CompletableFuture.anyOf(layers.getFailure(), runtime.syncLog()).join();
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -20,6 +21,9 @@ import org.rocksdb.RocksDBException;
 final class Checkpoints {
     /** Bounds the table files that reading a recovery point opens. */
     private static final int MAX_OPEN_FILE_COUNT = 64;
+
+    /** {@code files} are those that RocksDB reads, in name order. */
+    record Contents(RecoveryPoint recoveryPoint, List<Path> files) {}
 
     private Checkpoints() {}
 
@@ -38,12 +42,22 @@ final class Checkpoints {
 
     @CanIgnoreReturnValue
     static RecoveryPoint readRecoveryPoint(Path directory, boolean verifyAllBlocks) {
+        return readContents(directory, verifyAllBlocks).recoveryPoint();
+    }
+
+    static Contents readContents(Path directory, boolean verifyAllBlocks) {
+        RocksLibrary.loadLibrary();
         try (var options = new Options().setMaxOpenFiles(MAX_OPEN_FILE_COUNT);
                 RocksDB rocks = RocksDB.openReadOnly(options, directory.toString())) {
+            List<Path> files = rocks.getLiveFiles(false).files.stream()
+                    .map(file -> directory.resolve(Path.of(file).getFileName().toString()))
+                    .filter(file -> !file.getFileName().toString().startsWith("OPTIONS"))
+                    .sorted()
+                    .toList();
             if (verifyAllBlocks) {
-                rocks.verifyChecksum();
+                files.forEach(new RocksCheckpointFormat()::verifyFile);
             }
-            return RecoveryRecord.read(rocks);
+            return new Contents(RecoveryRecord.read(rocks), files);
         } catch (RocksDBException failure) {
             throw Database.describeFailure(directory, failure);
         }

@@ -6,6 +6,8 @@ import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -36,7 +38,9 @@ final class RocksCheckpointFormat implements CheckpointFormat {
         if (!isTableFile(file)) {
             return;
         }
-        try (var options = new Options();
+        // The checksum pass skips the partitions of a filter. Opening reads them, if it has the filter's policy.
+        try (var filter = new BloomFilter();
+                var options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
                 var reader = new SstFileReader(options)) {
             reader.open(file.toString());
             reader.verifyChecksum();

@@ -14,12 +14,14 @@ import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -68,33 +70,27 @@ public final class RocksStore implements Store {
         return store;
     }
 
-    /**
-     * Verifies {@code checkpoint}, copies it into {@code directory}, which must hold no store, and returns its seqno.
-     */
+    /** Verifies {@code backup}, copies it into {@code directory}, which must hold no store, and returns its seqno. */
     @CanIgnoreReturnValue
-    public static long restoreCheckpoint(Path checkpoint, Path directory) {
-        checkComplete(checkpoint);
+    public static long restoreCheckpoint(Path backup, Path directory) {
+        Checkpoints.Contents contents = Backups.verifyBackup(backup);
         var target = new StoreDirectory(directory);
         checkArgument(target.recoverLatestGeneration().isEmpty(), "%s already holds a store", directory);
-        long seqno = Checkpoints.readRecoveryPoint(checkpoint, true).seqno();
         Path staging = target.prepareStagingDirectory();
         Directories.createDirectories(staging);
-        for (Path file : Directories.listEntries(checkpoint)) {
+        for (Path file : contents.files()) {
             Directories.executeUnchecked(() -> Files.copy(file, staging.resolve(file.getFileName())));
         }
         target.addGeneration(staging);
-        return seqno;
+        return contents.recoveryPoint().seqno();
     }
 
-    /** Returns the recovery point of {@code checkpoint}, without verifying its other data. */
-    public static RecoveryPoint readCheckpointRecoveryPoint(Path checkpoint) {
-        checkComplete(checkpoint);
-        return Checkpoints.readRecoveryPoint(checkpoint, false);
-    }
-
-    private static void checkComplete(Path checkpoint) {
-        RocksLibrary.loadLibrary();
-        checkArgument(Files.exists(checkpoint.resolve("CURRENT")), "%s is not a complete backup", checkpoint);
+    /** Verifies every block of the closed store in {@code directory} without changing it, and returns its position. */
+    public static RecoveryPoint verifyStore(Path directory) {
+        return StoreDirectory.listGenerations(directory).stream()
+                .max(Comparator.naturalOrder())
+                .map(generation -> Checkpoints.readRecoveryPoint(generation, true))
+                .orElse(RecoveryPoint.EMPTY);
     }
 
     private static Database openDatabase(StoreDirectory directory, Options options) {
@@ -175,13 +171,15 @@ public final class RocksStore implements Store {
 
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
+        long sequence = database.execute(RocksDB::getLatestSequenceNumber);
         writeBatches(RecoveryRecord.encode(recoveryPoint));
         database.execute(rocks -> {
             rateLimit.recordFlush(rocks, unflushedBytes);
+            spaceGovernor.getReclaimer().recordFlush(sequence);
+            spaceGovernor.checkSnapshots(rocks);
             return true;
         });
         database.startFlush(recoveryPoint.seqno());
-        spaceGovernor.getReclaimer().recordFlush();
         unflushedBytes = 0;
     }
 
@@ -212,7 +210,7 @@ public final class RocksStore implements Store {
             }
         });
         database.ingestFile(file, recoveryPoint.seqno());
-        spaceGovernor.getReclaimer().recordFlush();
+        spaceGovernor.getReclaimer().recordFlush(database.execute(RocksDB::getLatestSequenceNumber));
         Directories.deleteRecursively(staging);
     }
 
@@ -246,6 +244,7 @@ public final class RocksStore implements Store {
         Database previous = database;
         database = Database.open(directory.addGeneration(source), options);
         unflushedBytes = 0;
+        spaceGovernor.getReclaimer().recordNewGeneration();
         previous.releaseAndDelete();
     }
 

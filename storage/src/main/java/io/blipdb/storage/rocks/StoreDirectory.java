@@ -20,11 +20,19 @@ final class StoreDirectory {
         Directories.createDirectories(root);
     }
 
-    /** Returns the latest generation, and deletes the earlier ones that a crash has left. */
-    Optional<Path> recoverLatestGeneration() {
-        List<Path> generations = Directories.listEntries(root).stream()
+    /** Returns the generations under {@code root}, oldest first. */
+    static List<Path> listGenerations(Path root) {
+        if (Files.notExists(root)) {
+            return List.of();
+        }
+        return Directories.listEntries(root).stream()
                 .filter(path -> path.getFileName().toString().matches(GENERATION_PREFIX + "\\d{10}"))
                 .toList();
+    }
+
+    /** Returns the latest generation, and deletes the earlier ones that a crash has left. */
+    Optional<Path> recoverLatestGeneration() {
+        List<Path> generations = listGenerations(root);
         if (generations.isEmpty()) {
             return Optional.empty();
         }
