@@ -26,6 +26,7 @@ final class FlushScheduler {
     private final Ticker ticker;
     private final Deque<Flush> runningFlushes = new ArrayDeque<>();
     private long lastFlushNanos;
+    private long repeatedFlushSeqno;
 
     FlushScheduler(Store store, Group group, Ticker ticker) {
         this.store = store;
@@ -50,6 +51,7 @@ final class FlushScheduler {
         DeliveryPosition position = state.position();
         Flush last = runningFlushes.peekLast();
         if (last == null && position.seqno() <= store.getDurableSeqno()) {
+            repeatFlushIfSpaceIsLow(state);
             return CompletableFuture.completedFuture(position);
         }
         if (last == null || position.seqno() > last.position().seqno()) {
@@ -58,6 +60,17 @@ final class FlushScheduler {
             runningFlushes.add(last);
         }
         return last.completion();
+    }
+
+    /**
+     * Deleted data that a snapshot has kept alive down to the store's last level is freed only once every snapshot is
+     * strictly newer than its deletion. The store's own snapshot is that only after another flush, even if idle.
+     */
+    private void repeatFlushIfSpaceIsLow(PersistentState state) {
+        if (store.getDiskSpace().isLow() && state.position().seqno() > repeatedFlushSeqno) {
+            repeatedFlushSeqno = state.position().seqno();
+            store.flushLazily(state.captureRecoveryPoint());
+        }
     }
 
     /** Returns whether a flush has completed since the last call. */

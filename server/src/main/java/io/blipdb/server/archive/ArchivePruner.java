@@ -24,8 +24,8 @@ public final class ArchivePruner {
             for (Path file : ArchiveLayout.listFiles(List.of(archive), clusterId, suffix)) {
                 Path previousFile = previousFilesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
                 if (previousFile != null
-&& makesPredecessorObsolete(file, resumeSeqno)
-&& !hasLaterTimeMarks(previousFile, resumeSeqno)) {
+                        && makesPredecessorObsolete(file, resumeSeqno)
+                        && !hasLaterTimeMarks(previousFile, resumeSeqno)) {
                     deletedBytes += Files.size(previousFile);
                     Files.delete(previousFile);
                 }

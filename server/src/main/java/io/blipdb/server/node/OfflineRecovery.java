@@ -40,9 +40,8 @@ public final class OfflineRecovery {
             try {
                 return layers.verifyData();
             } catch (IOException | StorageException failure) {
-                throw new IOException(
-                        "%s cannot be the origin of a cluster; use another survivor or a backup. %s"
-                                .formatted(config.local().name(), failure.getMessage()));
+                throw new IOException("%s cannot be the origin of a cluster; use another survivor or a backup. %s"
+                        .formatted(config.local().name(), failure.getMessage()));
             }
         }
     }

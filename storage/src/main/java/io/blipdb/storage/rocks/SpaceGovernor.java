@@ -50,7 +50,7 @@ final class SpaceGovernor implements AutoCloseable {
     /** Since the last suspension. On a volume with less than the margin, compaction may use half of this. */
     private long peakUsableBytes;
 
-    private DiskSpace spaceAtSuspension = DiskSpace.UNLIMITED;
+    private volatile DiskSpace spaceAtSuspension = DiskSpace.UNLIMITED;
 
     SpaceGovernor(Path directory, RocksSettings settings, Supplier<Database> databases, Consumer<DiskSpace> listener) {
         this.directory = directory.toFile();
@@ -77,6 +77,13 @@ final class SpaceGovernor implements AutoCloseable {
     /** Returns whether writes must slow down, because the backlog of compaction would soon need all free space. */
     boolean isBacklogTooLarge() {
         return isBacklogTooLarge;
+    }
+
+    /** A suspended compaction may fit once no snapshot keeps the deleted data in its output. */
+    void checkSnapshots(RocksDB rocks) throws RocksDBException {
+        if (reclaimer.checkSnapshots(rocks, space)) {
+            spaceAtSuspension = DiskSpace.UNLIMITED;
+        }
     }
 
     @Override
@@ -119,6 +126,7 @@ final class SpaceGovernor implements AutoCloseable {
         isBacklogTooLarge = sizes.level0Bytes() > settings.getBaseLevelBytes(volumeBytes)
                 && space.getHeadroomBytes() < compactionBytes;
         listener.accept(space);
+        checkSnapshots(rocks);
         limitCompaction(database, rocks, usableBytes);
         if (suspendedDatabase != database) {
             limitConcurrency(database, rocks);

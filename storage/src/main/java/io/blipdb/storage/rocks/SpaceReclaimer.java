@@ -4,8 +4,9 @@ import com.google.common.base.Stopwatch;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
@@ -28,8 +29,16 @@ final class SpaceReclaimer {
     /** Reclaiming does not empty a level of this many files during one flush. Under load, it may never end. */
     private static final int MIN_LASTING_FILE_COUNT = 8;
 
+    /** The deletions of one flush, which a snapshot below RocksDB's {@code sequence} number does not see. */
+    private record Deletion(long sequence, boolean hasRange) {}
+
+    private final Queue<Deletion> retainedDeletions = new ArrayDeque<>();
+
+    /** The generation in which automatic compactions are disabled. */
+    private @Nullable RocksDB disabledDatabase;
+
     /** Initially true, because an earlier process may have left deletions. */
-    private final AtomicBoolean hasPendingDeletions = new AtomicBoolean(true);
+    private boolean hasPendingDeletions = true;
 
     private final Stopwatch sinceAdjustment = Stopwatch.createStarted();
     private @Nullable Stopwatch sinceStart;
@@ -63,11 +72,15 @@ final class SpaceReclaimer {
         }
     }
 
-    /** Ignores the deletions of an ordinary load, which would keep the whole store in compaction. */
-    synchronized void recordFlush() {
+    /**
+     * Ignores the deletions of an ordinary load, which would keep the whole store in compaction.
+     *
+     * @param sequence RocksDB's sequence number after the last counted mutation
+     */
+    synchronized void recordFlush(long sequence) {
         isPausedForIngestion = false;
         if (hasRangeDeletion || deletionSurplus > 0) {
-            hasPendingDeletions.set(true);
+            retainedDeletions.add(new Deletion(sequence, hasRangeDeletion));
         }
         deletionSurplus = 0;
         hasRangeDeletion = false;
@@ -75,7 +88,8 @@ final class SpaceReclaimer {
 
     /** RocksDB looks for expired files only when its files or options change, so the option is set repeatedly. */
     synchronized void adjustCompaction(RocksDB rocks, DiskSpace space) throws RocksDBException {
-        if ((space.isFull() && !wasFull) || (space.isLow() && hasPendingDeletions.getAndSet(false))) {
+        if ((space.isFull() && !wasFull) || (space.isLow() && hasPendingDeletions)) {
+            hasPendingDeletions = false;
             sinceStart = Stopwatch.createStarted();
         }
         wasFull = space.isFull();
@@ -91,6 +105,34 @@ final class SpaceReclaimer {
         }
         long ttlSeconds = sinceStart == null ? DEFAULT_TTL.toSeconds() : Math.max(1, age.toSeconds());
         rocks.setOptions(MutableColumnFamilyOptions.builder().setTtl(ttlSeconds).build());
+    }
+
+    /**
+     * Returns whether the last snapshot that preceded some deletion has ended. Until then, compaction would only copy
+     * the deleted data. For a range that is one compaction of all its files, which RocksDB starts by itself and can
+     * abort only between batches of rows, so on a full volume none may start.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized boolean checkSnapshots(RocksDB rocks, DiskSpace space) throws RocksDBException {
+        long oldestSequence = rocks.getLongProperty("rocksdb.num-snapshots") == 0
+                ? Long.MAX_VALUE
+                : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
+        boolean hasReleased = retainedDeletions.removeIf(deletion -> deletion.sequence() <= oldestSequence);
+        hasPendingDeletions |= hasReleased;
+        boolean mustDisable = space.isFull() && retainedDeletions.stream().anyMatch(Deletion::hasRange);
+        if (mustDisable != (rocks == disabledDatabase)) {
+            rocks.setOptions(MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(mustDisable)
+                    .build());
+            disabledDatabase = mustDisable ? rocks : null;
+        }
+        return hasReleased;
+    }
+
+    /** Another generation has its own sequence numbers, and may hold deletions. */
+    synchronized void recordNewGeneration() {
+        retainedDeletions.clear();
+        hasPendingDeletions = true;
     }
 
     private static int countFiles(RocksDB rocks, long level) throws RocksDBException {
