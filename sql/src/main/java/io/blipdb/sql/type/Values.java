@@ -2,6 +2,7 @@ package io.blipdb.sql.type;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Objects;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -99,7 +100,12 @@ public final class Values {
             case NULL, INTEGER -> 0L;
             case DECIMAL -> BigDecimal.valueOf(0, type.scale());
             case DOUBLE -> 0.0;
-            case STRING -> type.kind() == TypeKind.ENUM ? type.members().getFirst() : "";
+            case STRING -> {
+                BinaryFormat format = type.collation().findBinaryFormat();
+                yield format != null
+                        ? Objects.requireNonNull(format.findCanonicalText(new byte[format.getSizeBytes()], ""))
+                        : type.kind() == TypeKind.ENUM ? type.members().getFirst() : "";
+            }
             case BINARY -> new byte[type.kind() == TypeKind.BINARY ? (int) type.length() : 0];
             case DATE -> ZeroDates.DATE;
             case TIME -> Duration.ZERO;
