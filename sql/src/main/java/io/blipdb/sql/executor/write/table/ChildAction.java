@@ -2,6 +2,12 @@ package io.blipdb.sql.executor.write.table;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -27,6 +33,7 @@ final class ChildAction {
     private final Side parent;
     private final Side child;
     private final TableWriters writers;
+    private final Supplier<Set<Integer>> affectedPositions = Suppliers.memoize(this::findAffectedPositions);
 
     ChildAction(ResolvedForeignKey foreignKey, TableWriters writers) {
         this.foreignKey = foreignKey;
@@ -37,6 +44,25 @@ final class ChildAction {
 
     static boolean writesChildren(Action action) {
         return action == Action.CASCADE || action == Action.SET_NULL;
+    }
+
+    /**
+     * Returns the child's key columns and the generated columns that depend on them. As in InnoDB, the other generated
+     * columns keep the values that they got under the time zone of their writer.
+     */
+    private Set<Integer> findAffectedPositions() {
+        Table table = child.table();
+        Set<Integer> positions = new HashSet<>(child.columnPositions());
+        for (int position = 0; position < table.getColumns().size(); position++) {
+            Column column = table.getColumns().get(position);
+            if (column.isGenerated()
+                    && TableExpressions.findColumnNames(requireNonNull(column.source().expression())).stream()
+                            .map(table::findColumnPosition)
+                            .anyMatch(positions::contains)) {
+                positions.add(position);
+            }
+        }
+        return positions;
     }
 
     /** Applies ON UPDATE, or ON DELETE if {@code newRow} is null, to the children of {@code oldRow}. */
@@ -96,7 +122,7 @@ final class ChildAction {
             updated[position] =
                     adaptValue(action == Action.SET_NULL || newKey == null ? null : newKey[index], index, context);
         }
-        writer.getRules().completeRow(updated, context);
+        writer.getRules().completeRow(updated, context, column -> !affectedPositions.get().contains(column.getPosition()));
         writer.updateRow(row, updated, context, path);
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write.table;
 
+import java.util.function.Predicate;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Table;
@@ -110,8 +111,15 @@ public final class RowRules {
 
     /** Computes the generated columns of {@code row}, in column order, and verifies the checks. */
     public void completeRow(@Nullable Object[] row, WriteContext context) {
+        completeRow(row, context, _ -> false);
+    }
+
+    /** Keeps the value that {@code row} has for a generated column that {@code isKept} accepts. */
+    public void completeRow(@Nullable Object[] row, WriteContext context, Predicate<ColumnWriter> isKept) {
         for (ColumnWriter column : generatedColumns) {
-            row[column.getPosition()] = column.computeDefault(row, context);
+            if (!isKept.test(column)) {
+                row[column.getPosition()] = column.computeDefault(row, context);
+            }
         }
         for (BoundCheck check : checks) {
             check.verifyRow(row, context);
