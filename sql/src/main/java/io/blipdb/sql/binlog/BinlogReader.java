@@ -4,19 +4,6 @@ import com.github.shyiko.mysql.binlog.BinaryLogClient;
 import com.github.shyiko.mysql.binlog.GtidSet;
 import com.github.shyiko.mysql.binlog.MariadbGtidSet;
 import com.github.shyiko.mysql.binlog.event.Event;
-import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
-import com.github.shyiko.mysql.binlog.event.EventType;
-import com.github.shyiko.mysql.binlog.event.LRUCache;
-import com.github.shyiko.mysql.binlog.event.TableMapEventData;
-import com.github.shyiko.mysql.binlog.event.deserialization.EventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.EventHeaderV4Deserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.FormatDescriptionEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.GtidEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.MariadbGtidEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.NullEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.RotateEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.TableMapEventDataDeserializer;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import com.google.common.base.Throwables;
 import io.blipdb.sql.error.ErrorCode;
@@ -29,9 +16,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -54,7 +39,6 @@ public final class BinlogReader implements AutoCloseable {
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 512 << 10;
     private static final int MIN_CHARGED_BYTES = 64;
-    private static final int MAX_TABLE_MAP_COUNT = 10_000;
 
     /** A large event is held in a buffer, and also in a larger copy of that buffer or as values. */
     private static final int EVENT_COPY_COUNT = 2;
@@ -71,14 +55,15 @@ public final class BinlogReader implements AutoCloseable {
     private final ReaderMemory memory = new ReaderMemory();
     private final Socket socket = new MeteredSocket(byteCount -> reserveMemory(EVENT_COPY_COUNT * byteCount));
     private final TransactionAssembler assembler;
-    private final BinaryLogClient client;
+    private final SourceClient client;
+    private final EventDecoder decoder;
     private volatile boolean isConnected;
-    private long eventEndOffset;
     private long batchHeapBytes;
 
     private BinlogReader(SourceSettings source, String password, SourcePosition start) throws IOException {
         assembler = new TransactionAssembler(start);
-        client = new BinaryLogClient(source.host(), source.port(), source.user(), password);
+        client = new SourceClient(source, password);
+        decoder = new EventDecoder(this::reserveMemory, client::hasUtcSystemZone);
         client.setServerId(source.serverId());
         source.tls().configureClient(client, source.host());
         // The library would reconnect in the middle of a transaction.
@@ -168,7 +153,7 @@ public final class BinlogReader implements AutoCloseable {
     }
 
     private void readEvents() {
-        client.setEventDeserializer(createDeserializer());
+        client.setEventDeserializer(decoder);
         client.registerEventListener(this::onEvent);
         client.registerLifecycleListener(new BinaryLogClient.AbstractLifecycleListener() {
             @Override
@@ -246,7 +231,7 @@ public final class BinlogReader implements AutoCloseable {
                 cause instanceof SqlException error ? error.getCode() : ErrorCode.SOURCE_FATAL_ERROR_READING_BINLOG,
                 "Cannot read the event at %s: %s"
                         .formatted(
-                                assembler.describeEvent(eventEndOffset),
+                                assembler.describeEvent(decoder.getEventEndOffset()),
                                 cause instanceof SqlException ? cause.getMessage() : cause));
     }
 
@@ -257,40 +242,5 @@ public final class BinlogReader implements AutoCloseable {
         } catch (IOException closeFailure) {
             cause.addSuppressed(closeFailure);
         }
-    }
-
-    @SuppressWarnings("rawtypes") // The library's constructor takes a map of the raw type.
-    private EventDeserializer createDeserializer() {
-        Map<Long, TableMapEventData> tables = new LRUCache<>(100, 0.75f, MAX_TABLE_MAP_COUNT);
-        Map<EventType, EventDataDeserializer> byType = new EnumMap<>(EventType.class);
-        byType.put(EventType.FORMAT_DESCRIPTION, new FormatDescriptionEventDataDeserializer());
-        byType.put(EventType.ROTATE, new RotateEventDataDeserializer());
-        byType.put(EventType.TABLE_MAP, new TableMapEventDataDeserializer());
-        byType.put(EventType.GTID, new GtidEventDataDeserializer());
-        byType.put(EventType.MARIADB_GTID, new MariadbGtidEventDataDeserializer());
-        byType.put(EventType.QUERY, QueryEvent::deserialize);
-        byType.put(EventType.TRANSACTION_PAYLOAD, _ -> {
-            throw SqlException.unsupported("binlog_transaction_compression");
-        });
-        for (EventType type : EventType.values()) {
-            if (EventType.isRowMutation(type)) {
-                RowEvent.Kind kind = EventType.isWrite(type)
-                        ? RowEvent.Kind.INSERT
-                        : EventType.isUpdate(type) ? RowEvent.Kind.UPDATE : RowEvent.Kind.DELETE;
-                byType.put(
-                        type,
-                        new RowEventDeserializer(tables, kind, type.name().startsWith("EXT_"), this::reserveMemory));
-            }
-        }
-        var headers = new EventHeaderV4Deserializer();
-        return new EventDeserializer(
-                input -> {
-                    EventHeaderV4 header = headers.deserialize(input);
-                    eventEndOffset = header.getNextPosition();
-                    return header;
-                },
-                new NullEventDataDeserializer(),
-                byType,
-                tables);
     }
 }

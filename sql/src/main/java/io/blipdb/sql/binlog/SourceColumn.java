@@ -6,19 +6,30 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.json.JsonReader;
+import io.blipdb.sql.type.json.JsonWriter;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the cells of one column of the source to values of a local column. The log has neither signedness nor
- * character sets, so they come from the local type; everything that it does have must be equal.
+ * Converts the cells of one column of the source to values of a local column. Whatever the log tells of the source's type
+ * must be equal. It has signedness and character sets only with {@code binlog_row_metadata}.
  */
 public final class SourceColumn {
+    /** A dump has this precision for a FLOAT without a scale. */
+    private static final MathContext FLOAT_TEXT_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
+
     private final String name;
     private final SqlType type;
     private final @Nullable ColumnType sourceType;
@@ -26,17 +37,25 @@ public final class SourceColumn {
     public SourceColumn(TableMapEventData table, int index, String columnName, SqlType type) {
         this.name = table.getDatabase() + "." + table.getTable() + "." + columnName;
         this.type = type;
-        int typeCode = Byte.toUnsignedInt(table.getColumnTypes()[index]);
         int metadata = table.getColumnMetadata()[index];
-        if (typeCode == ColumnType.STRING.getCode()) {
-            // The high byte is the real type, with bits 8 and 9 of the length inverted into its bits 4 and 5.
-            typeCode = (metadata >> 8) | 0x30;
+        if (Byte.toUnsignedInt(table.getColumnTypes()[index]) == ColumnType.STRING.getCode()) {
+            // Bits 8 and 9 of the length are inverted into bits 4 and 5 of the high byte.
             metadata = (metadata & 0xFF) | ((~metadata >> 4) & 0x300);
         }
-        sourceType = ColumnType.byCode(typeCode);
+        sourceType = TableMaps.findRealType(table, index);
         if (!matchesType(metadata)) {
             throw createError("is %s here, which differs from %s with metadata %d on the source"
                     .formatted(type, sourceType, metadata));
+        }
+        BitSet unsignedColumns = table.getEventMetadata().getSignedness();
+        if (unsignedColumns != null && type.isInteger() && type.unsigned() != unsignedColumns.get(index)) {
+            throw createError(
+                    "is %s here, but %s on the source".formatted(type, type.unsigned() ? "signed" : "unsigned"));
+        }
+        List<Integer> collationIds = table.getEventMetadata().getColumnCharsets();
+        if (collationIds != null && !matchesCharacterSet(collationIds.get(index))) {
+            throw createError("has the character set %s here, but the collation with id %d on the source"
+                    .formatted(type.collation().getCharacterSet().getName(), collationIds.get(index)));
         }
     }
 
@@ -56,17 +75,68 @@ public final class SourceColumn {
             case YEAR -> ((Number) cell).longValue();
             case FLOAT -> ((Number) cell).doubleValue();
             case DECIMAL -> ((BigDecimal) cell).setScale(type.scale());
-            case CHAR, VARCHAR, TEXT -> type.collation().getCharacterSet().decode((byte[]) cell);
+            case CHAR, VARCHAR, TEXT ->
+                decodeText((byte[]) cell, type.collation().getCharacterSet());
             case BINARY -> Arrays.copyOf((byte[]) cell, (int) type.length());
             case ENUM, SET -> convertMembers(((Number) cell).longValue());
             case JSON ->
                 sourceType == ColumnType.JSON
                         ? BinaryJson.decodeDocument((byte[]) cell)
-                        : JsonReader.parseDocument(
-                                CharacterSet.UTF8MB4.decode((byte[]) cell),
-                                (problem, _) -> createError("has invalid JSON: " + problem));
+                        : parseJson(decodeText((byte[]) cell, CharacterSet.UTF8MB4));
             case NULL, BIGINT, BIT, DOUBLE, VARBINARY, BLOB, POINT, DATE, TIME, DATETIME, TIMESTAMP -> cell;
         };
+    }
+
+    /** Returns whether {@code storedValue} is the source's {@code value}, or what a dump of that loads as. */
+    public boolean matchesValue(@Nullable Object storedValue, @Nullable Object value) {
+        if (storedValue instanceof Double storedNumber && value instanceof Double number) {
+            return storedNumber.doubleValue() == number.doubleValue() || storedNumber == roundAsInDump(number);
+        }
+        if (storedValue instanceof JsonValue storedDocument && value instanceof JsonValue document) {
+            return storedDocument.equals(document)
+                    || formatAsInDump(storedDocument).equals(formatAsInDump(document));
+        }
+        return Objects.deepEquals(storedValue, value);
+    }
+
+    private double roundAsInDump(double number) {
+        BigDecimal exact = new BigDecimal(number);
+        double rounded = type.isScaledFloat()
+                ? exact.setScale(type.scale(), RoundingMode.HALF_EVEN).doubleValue()
+                : type.kind() == TypeKind.FLOAT
+                        ? exact.round(FLOAT_TEXT_PRECISION).doubleValue()
+                        : number;
+        return type.kind() == TypeKind.FLOAT ? (float) rounded : rounded;
+    }
+
+    /** In the text of a document, decimals become doubles and dates become strings. */
+    private String formatAsInDump(JsonValue document) {
+        return JsonWriter.formatDocument(parseJson(JsonWriter.formatDocument(document)));
+    }
+
+    private JsonValue parseJson(String text) {
+        return JsonReader.parseDocument(text, (problem, _) -> createError("has invalid JSON: " + problem));
+    }
+
+    /** MySQL and MariaDB accept bytes above 127 in ascii, and MariaDB also surrogates in UTF-8. */
+    private String decodeText(byte[] bytes, CharacterSet characterSet) {
+        try {
+            return characterSet.decodeStrictly(bytes);
+        } catch (SqlException invalid) {
+            throw createError("has bytes that are not valid " + characterSet.getName())
+                    .withCause(invalid);
+        }
+    }
+
+    /** An unknown collation can stand for a Unicode one here, since {@link #decodeText} refuses other encodings. */
+    private boolean matchesCharacterSet(int collationId) {
+        CharacterSet characterSet = type.collation().getCharacterSet();
+        return !type.isString()
+                || collationId == TableMaps.NO_COLLATION
+                || type.collation().belongsToType()
+                || Collation.findById(collationId)
+                        .map(collation -> collation.getCharacterSet() == characterSet)
+                        .orElse(characterSet.isUnicode());
     }
 
     private boolean matchesType(int metadata) {
@@ -111,7 +181,11 @@ public final class SourceColumn {
         if (memberCount > type.members().size()) {
             throw createError("has fewer members here than on the source");
         }
-        return Members.fromNumber(type, number);
+        String value = Members.fromNumber(type, number);
+        if (Members.toNumber(type, value) != number) {
+            throw createError("has the value number %d, whose text denotes another value".formatted(number));
+        }
+        return value;
     }
 
     private SqlException createError(String problem) {

@@ -7,13 +7,14 @@ import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
 import com.github.shyiko.mysql.binlog.event.GtidEventData;
 import com.github.shyiko.mysql.binlog.event.MariadbGtidEventData;
 import com.github.shyiko.mysql.binlog.event.RotateEventData;
-import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Groups the events of one connection into transactions. It throws at any event that it cannot prove harmless. */
@@ -30,7 +31,11 @@ final class TransactionAssembler {
     }
 
     private final List<RowEvent> rowEvents = new ArrayList<>();
-    private final Map<String, Integer> eventCountsBySavepoint = new HashMap<>();
+
+    /** The source compares the names in its system collation, without padding. */
+    private final Map<String, Integer> eventCountsBySavepoint =
+            new TreeMap<>(Comparator.comparing(name -> name + '.', Collation.UTF8MB3_GENERAL_CI::compare));
+
     private SourcePosition position;
     private State state = State.IDLE;
     private @Nullable GtidSet executedGtids;
@@ -129,7 +134,7 @@ final class TransactionAssembler {
 
     /** Returns whether {@code query} ends the transaction. */
     private boolean addQuery(QueryEvent query) {
-        String sql = query.sql();
+        String sql = query.decodeAsUtf8();
         if (sql.equals("BEGIN")) {
             state = State.OPEN;
         } else if (sql.equals("COMMIT")) {
@@ -139,22 +144,30 @@ final class TransactionAssembler {
             definition = null;
             return true;
         } else if (sql.startsWith(SAVEPOINT_PREFIX)) {
-            eventCountsBySavepoint.put(Ascii.toLowerCase(sql.substring(SAVEPOINT_PREFIX.length())), rowEvents.size());
+            eventCountsBySavepoint.put(unquoteName(sql.substring(SAVEPOINT_PREFIX.length())), rowEvents.size());
         } else if (sql.startsWith(ROLLBACK_TO_PREFIX)) {
             // A savepoint that precedes the transaction's first change is not logged.
-            int eventCount = eventCountsBySavepoint.getOrDefault(
-                    Ascii.toLowerCase(sql.substring(ROLLBACK_TO_PREFIX.length())), 0);
+            int eventCount =
+                    eventCountsBySavepoint.getOrDefault(unquoteName(sql.substring(ROLLBACK_TO_PREFIX.length())), 0);
             rowEvents.subList(eventCount, rowEvents.size()).clear();
         } else if (sql.startsWith("XA ")) {
             throw SqlException.unsupported("XA transactions");
         } else if (definition != null || !rowEvents.isEmpty()) {
             throw SqlException.unsupported("statement-based replication; set binlog_format = ROW");
         } else {
-            definition = query;
+            definition = query.settings().isUncommittedAlter() ? null : query;
             // MySQL logs CREATE TABLE ... SELECT after BEGIN, so any other statement stands alone.
             return state == State.ANNOUNCED;
         }
         return false;
+    }
+
+    /** The quotes depend on {@code sql_quote_show_create} and ANSI_QUOTES at the time of each statement. */
+    private static String unquoteName(String name) {
+        String quote = name.substring(0, 1);
+        return quote.equals("`") || quote.equals("\"")
+                ? name.substring(1, name.length() - 1).replace(quote + quote, quote)
+                : name;
     }
 
     private SourceTransaction finishTransaction(EventHeaderV4 header) {

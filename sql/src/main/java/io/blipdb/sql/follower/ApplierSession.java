@@ -6,7 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** A session without a client. Its methods block, and throw a SqlException or a TransactionException. */
 public interface ApplierSession extends AutoCloseable {
@@ -15,8 +15,8 @@ public interface ApplierSession extends AutoCloseable {
         void onDefinition(Transaction transaction, Catalog originalCatalog, Set<QualifiedName> changedTables);
     }
 
-    /** Commits {@code events} in one transaction with the writes of {@code bookkeeping}, which may run repeatedly. */
-    void applyRows(List<RowEvent> events, Consumer<Transaction> bookkeeping);
+    /** Commits {@code events} in one transaction with the writes of {@code bookkeeping}, which precedes them and may run repeatedly. */
+    void applyRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping);
 
     void executeText(String sql, DefinitionListener listener);
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.follower;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.primitives.Bytes;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
@@ -18,6 +20,7 @@ record FollowerRecords(Transaction transaction) {
     private static final byte[] CONTROL_KEY = encodeKey('c');
     private static final byte[] PROGRESS_KEY = encodeKey('p');
     private static final byte[] HEARTBEAT_KEY = encodeKey('h');
+    private static final byte[] SOURCE_TABLES_KEY = encodeKey('t');
 
     /**
      * Every commit of an applier certifies this record, so changing it fences that applier.
@@ -77,6 +80,14 @@ record FollowerRecords(Transaction transaction) {
         return findRecord(HEARTBEAT_KEY, Heartbeat.class);
     }
 
+    SourceTables getSourceTables() {
+        return requireNonNullElse(findRecord(SOURCE_TABLES_KEY, SourceTables.class), SourceTables.EMPTY);
+    }
+
+    void putSourceTables(SourceTables tables) {
+        transaction.put(SOURCE_TABLES_KEY, CatalogCodec.encodeRecord(tables), ColumnMask.ALL);
+    }
+
     void putControl(Control control) {
         transaction.put(CONTROL_KEY, CatalogCodec.encodeRecord(control), ColumnMask.ALL);
     }
@@ -94,7 +105,7 @@ record FollowerRecords(Transaction transaction) {
     }
 
     void deleteAll() {
-        List.of(CONTROL_KEY, PROGRESS_KEY, HEARTBEAT_KEY).forEach(transaction::delete);
+        List.of(CONTROL_KEY, PROGRESS_KEY, HEARTBEAT_KEY, SOURCE_TABLES_KEY).forEach(transaction::delete);
     }
 
     private <T extends Record> @Nullable T findRecord(byte[] key, Class<T> type) {

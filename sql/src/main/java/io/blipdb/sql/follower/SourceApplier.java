@@ -1,12 +1,15 @@
 package io.blipdb.sql.follower;
 
 import com.google.common.base.Throwables;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.binlog.BinlogReader;
 import io.blipdb.sql.binlog.QueryEvent;
 import io.blipdb.sql.binlog.SourceSettings;
 import io.blipdb.sql.binlog.SourceTransaction;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.follower.FollowerRecords.Control;
@@ -36,6 +39,11 @@ final class SourceApplier implements Runnable {
             ErrorCode.LOCK_DEADLOCK,
             ErrorCode.LOCK_WAIT_TIMEOUT,
             ErrorCode.QUERY_INTERRUPTED);
+
+    /** The binary log would have only the net changes of merged transactions, and so omit rows that were committed. */
+    private static final class BinaryLogIsOnException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     private final TransactionManager manager;
     private final Supplier<ApplierSession> sessionFactory;
@@ -132,20 +140,16 @@ final class SourceApplier implements Runnable {
         SourceTransaction first = batch.getFirst();
         QueryEvent definition = first.definition();
         try {
-            if (definition != null) {
-                applyDefinition(definition, first);
-            }
+            SourceDefinition translated = definition == null ? null : applyDefinition(definition, first);
             session.applyRows(
                     batch.stream()
                             .flatMap(transaction -> transaction.rowEvents().stream())
                             .toList(),
-                    transaction -> {
-                        var records = new FollowerRecords(transaction);
-                        records.requireOwner(ownerToken);
-                        records.putProgress(new Progress(
-                                batch.getLast().end(),
-                                definition == null ? records.getProgress().definition() : null));
-                    });
+                    (transaction, catalog) -> recordBatch(batch, translated, transaction, catalog));
+        } catch (BinaryLogIsOnException _) {
+            for (SourceTransaction transaction : batch) {
+                applyBatch(List.of(transaction), session);
+            }
         } catch (RuntimeException failure) {
             SqlException error = toEventError(failure);
             if (error == null) {
@@ -159,7 +163,7 @@ final class SourceApplier implements Runnable {
                                         first.describe(),
                                         definition == null
                                                 ? ""
-                                                : " (" + DefinitionApplier.describeStatement(definition) + ")",
+                                                : " (" + SourceDefinition.describeStatement(definition) + ")",
                                         error.getMessage()));
             }
             applyBatch(batch.subList(0, batch.size() / 2), session);
@@ -167,15 +171,51 @@ final class SourceApplier implements Runnable {
         }
     }
 
-    private void applyDefinition(QueryEvent definition, SourceTransaction origin) throws InterruptedException {
+    private void recordBatch(
+            List<SourceTransaction> batch,
+            @Nullable SourceDefinition definition,
+            Transaction transaction,
+            Catalog catalog) {
+        var records = new FollowerRecords(transaction);
+        records.requireOwner(ownerToken);
+        if (batch.size() > 1) {
+            transaction.requireUnchanged(CatalogKeys.encodeGlobalVariableKey(CatalogKeys.LOG_IDENTITY_VARIABLE));
+            if (catalog.getGlobalVariables().containsKey(CatalogKeys.LOG_IDENTITY_VARIABLE)) {
+                throw new BinaryLogIsOnException();
+            }
+        }
+        SourceTables oldTables = records.getSourceTables();
+        SourceTables newTables = (definition == null ? oldTables : oldTables.addDefinition(definition, catalog))
+                .addRows(batch, catalog, transaction);
+        if (!newTables.equals(oldTables)) {
+            records.putSourceTables(newTables);
+        }
+        records.putProgress(new Progress(
+                batch.getLast().end(),
+                batch.getFirst().definition() == null ? records.getProgress().definition() : null));
+    }
+
+    /** Returns null for a statement that is skipped. */
+    private @Nullable SourceDefinition applyDefinition(QueryEvent event, SourceTransaction origin)
+            throws InterruptedException {
+        SourceDefinition definition = SourceDefinition.translateEvent(event);
+        if (definition == null) {
+            return null;
+        }
         StartedDefinition started = manager.executeBlocking(
                         transaction -> new FollowerRecords(transaction).getProgress())
                 .definition();
         try (ApplierSession session = sessionFactory.get()) {
             var applier = new DefinitionApplier(session, ownerToken);
             if (started == null || !started.gtid().equals(origin.gtid()) || !applier.hasTakenEffect(started)) {
+                Catalog catalog = session.readCatalog();
+                manager.executeBlocking(transaction -> {
+                    DefinitionCheck.requireEqualEffect(definition, catalog, transaction);
+                    return true;
+                });
                 applier.executeDefinition(definition, origin.gtid(), origin.timestampMillis());
             }
+            return definition;
         } catch (SqlException failure) {
             if (!TRANSIENT_ERRORS.contains(failure.getCode())) {
                 // An operator's repair of the table must not pass for the statement's effect.

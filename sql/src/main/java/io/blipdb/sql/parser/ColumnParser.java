@@ -51,7 +51,7 @@ final class ColumnParser {
     }
 
     static ParsedColumn parseColumn(TokenCursor tokens) {
-        return new ColumnParser(tokens).parseDefinition();
+        return tokens.parseTracked(_ -> new ColumnParser(tokens).parseDefinition());
     }
 
     /** Parses what follows DEFAULT. */
@@ -118,7 +118,7 @@ final class ColumnParser {
             nullable = true;
         } else if (tokens.accept("DEFAULT")) {
             expressionDefault = isAtExpressionDefault(tokens);
-            defaultValue = parseDefault(tokens);
+            defaultValue = tokens.parseTracked(ColumnParser::parseDefault);
         } else if (tokens.acceptSequence("ON", "UPDATE")) {
             onUpdate = parseCurrentTime(tokens);
         } else if (tokens.accept("AUTO_INCREMENT")) {
@@ -145,7 +145,7 @@ final class ColumnParser {
             constraints.add(ConstraintParser.parseCheck(tokens, ConstraintParser.parseConstraintName(tokens), name));
         } else if (tokens.isAt("REFERENCES")) {
             // In MySQL 8.4 this attribute creates no foreign key, and existing data can depend on that.
-            ConstraintParser.parseReferences(tokens, null, null, List.of(name));
+            tokens.parseTracked(_ -> ConstraintParser.parseReferences(tokens, null, null, List.of(name)));
         } else {
             return false;
         }

@@ -22,6 +22,7 @@ final class Lexer {
 
     private final String sql;
     private final ParserOptions options;
+    private final boolean executesAllComments;
     private TokenType type = TokenType.END;
     private int start;
     private int position;
@@ -29,6 +30,12 @@ final class Lexer {
     private boolean afterQualifier;
 
     Lexer(String sql, int offset, ParserOptions options) {
+        this(sql, offset, options, false);
+    }
+
+    /** With {@code executesAllComments}, a version comment is executed whatever its version, and so is MariaDB's form. */
+    Lexer(String sql, int offset, ParserOptions options, boolean executesAllComments) {
+        this.executesAllComments = executesAllComments;
         this.sql = sql;
         this.options = options;
         this.position = getCharacter(offset) == BYTE_ORDER_MARK ? offset + 1 : offset;
@@ -219,10 +226,12 @@ final class Lexer {
 
     private void scanCommentStart() {
         char marker = getCharacter(position + 2);
-        if (marker == '!') {
-            int versionStart = position + 3;
+        if (marker == '!' || (executesAllComments && sql.startsWith("M!", position + 2))) {
+            int versionStart = sql.indexOf('!', position) + 1;
             int versionEnd = findVersionEnd(versionStart);
-            if (versionEnd == versionStart || Integer.parseInt(sql, versionStart, versionEnd, 10) <= SERVER_VERSION) {
+            if (executesAllComments
+                    || versionEnd == versionStart
+                    || Integer.parseInt(sql, versionStart, versionEnd, 10) <= SERVER_VERSION) {
                 insideVersionComment = true;
                 position = versionEnd;
                 return;
@@ -244,7 +253,7 @@ final class Lexer {
     private int findVersionEnd(int versionStart) {
         int digitsEnd = findDigitsEnd(versionStart, 10);
         int digitCount = digitsEnd - versionStart;
-        if (digitCount == VERSION_DIGIT_COUNT + 1 && getCharacter(digitsEnd) <= ' ') {
+        if (digitCount == VERSION_DIGIT_COUNT + 1 && (executesAllComments || getCharacter(digitsEnd) <= ' ')) {
             return digitsEnd;
         }
         return digitCount < VERSION_DIGIT_COUNT ? versionStart : versionStart + VERSION_DIGIT_COUNT;

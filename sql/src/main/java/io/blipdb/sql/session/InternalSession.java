@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The session in which a source's events are applied. It acts as its own client, and discards results. */
@@ -40,19 +40,19 @@ final class InternalSession implements ApplierSession, Client {
     }
 
     @Override
-    public void applyRows(List<RowEvent> events, Consumer<Transaction> bookkeeping) {
+    public void applyRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping) {
         BlockingTransactions.awaitCompletion(
                 CompletableFuture.runAsync(() -> commitRows(events, bookkeeping), engine::executeOnWorker));
     }
 
-    private void commitRows(List<RowEvent> events, Consumer<Transaction> bookkeeping) {
+    private void commitRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping) {
         var control = new ExecutionControl(engine.getWorkers());
         var write = new NestedWrite(session, control, new Object[0]);
         control.startPhase(true);
         try {
             BlockingTransactions.executeTransaction(
                     engine.getTransactionManager(), IsolationLevel.REPEATABLE_READ, transaction -> {
-                        bookkeeping.accept(transaction);
+                        bookkeeping.accept(transaction, engine.getLocalCatalog().getAtSnapshot(transaction));
                         for (int start = 0, end = 0; start < events.size(); start = end) {
                             boolean checksForeignKeys = events.get(start).checksForeignKeys();
                             while (end < events.size() && events.get(end).checksForeignKeys() == checksForeignKeys) {

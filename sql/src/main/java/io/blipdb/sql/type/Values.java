@@ -2,7 +2,6 @@ package io.blipdb.sql.type;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.Objects;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Ordering, equality and basic properties of the values of one type. */

@@ -41,6 +41,8 @@ public final class RowEventStatement implements ExecutableStatement {
 
     @Override
     public void execute(StatementContext statement, ResultSink sink) {
+        // The source has accepted the rows, so only its result counts for a virtual column, such as NULL for 1 / 0.
+        statement.disableStrictMode();
         var context = new WriteContext(statement, false);
         Map<AutoIncrementColumn, IdGenerator> generators = new HashMap<>();
         steps.stream().map(Step::target).distinct().forEach(target -> target.requireCurrentSchema(context));

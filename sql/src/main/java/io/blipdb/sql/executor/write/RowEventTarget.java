@@ -14,6 +14,7 @@ import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
@@ -104,7 +105,13 @@ final class RowEventTarget {
             if (oldRow == null) {
                 fillDefaults(event.afterColumns(), row, context);
             }
-            writer.getRules().completeRow(row, context);
+            // The source computed its stored values under the settings of a session, such as its time zone.
+            writer.getRules()
+                    .completeRow(
+                            row,
+                            context,
+                            column -> isStored(column.getColumn())
+                                    && (oldRow != null || containsColumn(event.afterColumns(), column.getPosition())));
             if (oldRow != null) {
                 writer.updateRow(oldRow, row, context);
             } else {
@@ -137,8 +144,8 @@ final class RowEventTarget {
     /** Fills the hidden row id, and the columns that a minimal image omits. */
     private void fillDefaults(BitSet columns, @Nullable Object[] row, WriteContext context) {
         for (ColumnWriter column : writer.getRules().getColumns()) {
-            int index = Arrays.binarySearch(positions, column.getPosition());
-            if ((index < 0 || !columns.get(index)) && !column.getColumn().isGenerated()) {
+            if (!containsColumn(columns, column.getPosition())
+                    && !column.getColumn().isGenerated()) {
                 row[column.getPosition()] = column.computeDefault(row, context);
             }
         }
@@ -153,20 +160,30 @@ final class RowEventTarget {
         if (row == null) {
             throw new SqlException(ErrorCode.KEY_NOT_FOUND, table.getQualifiedName());
         }
+        Column differing = findDifferingColumn(row.values(), columns, image);
+        if (differing != null) {
+            throw SqlException.withMessage(
+                    ErrorCode.KEY_NOT_FOUND,
+                    "Column %s.%s has another value here than the source's row had before the change"
+                            .formatted(table.getQualifiedName(), differing.name()));
+        }
         return row;
     }
 
     private boolean containsAll(BitSet columns, IndexLayout index) {
-        for (int position : index.getIndex().getColumnPositions()) {
-            int sourceIndex = Arrays.binarySearch(positions, position);
-            if (sourceIndex < 0 || !columns.get(sourceIndex)) {
-                return false;
-            }
-        }
-        return true;
+        return index.getIndex().getColumnPositions().stream().allMatch(position -> containsColumn(columns, position));
     }
 
-    /** Without a primary key, any row that equals the image is the right one. */
+    private boolean containsColumn(BitSet columns, int position) {
+        int sourceIndex = Arrays.binarySearch(positions, position);
+        return sourceIndex >= 0 && columns.get(sourceIndex);
+    }
+
+    private static boolean isStored(Column column) {
+        return column.source().kind() == ValueSource.Kind.GENERATED_STORED;
+    }
+
+    /** Without a primary key, any row that equals the image is the right one. One that a dump has rounded is the second choice. */
     private @Nullable StoredRow searchRow(BitSet columns, @Nullable Object[] image, WriteContext context) {
         IndexLayout index = table.getLayout().getSecondaryLayouts().stream()
                 .filter(candidate -> containsAll(columns, candidate)
@@ -183,6 +200,7 @@ final class RowEventTarget {
                         .toArray();
         byte[] prefix =
                 (index == null ? table.getLayout().getPrimaryLayout() : index).encodePrefix(values, values.length);
+        byte[] matchingKey = null;
         try (Cursor cursor = context.getTransaction()
                 .scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
@@ -191,9 +209,28 @@ final class RowEventTarget {
                 byte[] value = index == null
                         ? cursor.getValue()
                         : context.getTransaction().getUncertified(key);
-                if (value != null && equalsImage(table.getLayout().decodeRow(value), columns, image)) {
+                if (value == null) {
+                    continue;
+                }
+                @Nullable Object[] row = table.getLayout().decodeRow(value);
+                if (equalsImage(row, columns, image)) {
                     return writer.lockRow(key, context);
                 }
+                if (matchingKey == null && findDifferingColumn(row, columns, image) == null) {
+                    matchingKey = key;
+                }
+            }
+        }
+        return matchingKey == null ? null : writer.lockRow(matchingKey, context);
+    }
+
+    /** Generated values are not compared, because the load of a dump computes them anew. */
+    private @Nullable Column findDifferingColumn(@Nullable Object[] row, BitSet columns, @Nullable Object[] image) {
+        for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {
+            int position = positions[index];
+            Column column = table.getColumns().get(position);
+            if (!column.isGenerated() && !sourceColumns.get(index).matchesValue(row[position], image[position])) {
+                return column;
             }
         }
         return null;

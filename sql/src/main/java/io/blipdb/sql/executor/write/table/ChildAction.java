@@ -2,26 +2,26 @@ package io.blipdb.sql.executor.write.table;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey.Action;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.constraint.CascadePath;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.type.Values;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,9 @@ final class ChildAction {
         for (int position = 0; position < table.getColumns().size(); position++) {
             Column column = table.getColumns().get(position);
             if (column.isGenerated()
-                    && TableExpressions.findColumnNames(requireNonNull(column.source().expression())).stream()
+                    && TableExpressions.findColumnNames(
+                                    requireNonNull(column.source().expression()))
+                            .stream()
                             .map(table::findColumnPosition)
                             .anyMatch(positions::contains)) {
                 positions.add(position);
@@ -122,7 +124,9 @@ final class ChildAction {
             updated[position] =
                     adaptValue(action == Action.SET_NULL || newKey == null ? null : newKey[index], index, context);
         }
-        writer.getRules().completeRow(updated, context, column -> !affectedPositions.get().contains(column.getPosition()));
+        writer.getRules()
+                .completeRow(
+                        updated, context, column -> !affectedPositions.get().contains(column.getPosition()));
         writer.updateRow(row, updated, context, path);
     }
 

@@ -1,6 +1,5 @@
 package io.blipdb.sql.executor.write.table;
 
-import java.util.function.Predicate;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Table;
@@ -13,6 +12,7 @@ import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -1,0 +1,139 @@
+package io.blipdb.sql.follower;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.binlog.QueryEvent;
+import io.blipdb.sql.binlog.QuerySettings;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.LiteralRedaction;
+import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.SourceDialect;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A schema or account statement of the source. {@code sql} and its {@code statement} are in BlipDB's dialect. */
+record SourceDefinition(QueryEvent event, String sql, Statement statement) {
+    private static final int MAX_QUOTED_LENGTH = 200;
+
+    /** MySQL appends this to the CREATE TABLE of a CREATE TABLE ... SELECT. */
+    private static final Pattern TRANSACTION_SUFFIX = Pattern.compile("(?s)^(CREATE TABLE .*) START TRANSACTION$");
+
+    private static final Pattern MAINTENANCE = Pattern.compile("(?i)(FLUSH|ANALYZE|OPTIMIZE|REPAIR)\\b");
+
+    /** The bits of MariaDB's modes that give a definition another meaning. */
+    private static final ImmutableMap<String, Integer> UNSUPPORTED_MODE_BITS =
+            ImmutableMap.of("ORACLE", 9, "MAXDB", 12, "EMPTY_STRING_IS_NULL", 32);
+
+    private static final int HIGH_NOT_PRECEDENCE_BIT = 29;
+
+    /** Returns null for a statement that changes neither rows nor definitions. */
+    static @Nullable SourceDefinition translateEvent(QueryEvent event) {
+        if (event.errorNumber() != 0) {
+            throw SqlException.unsupported("a statement that failed on the source with error " + event.errorNumber());
+        }
+        if (MAINTENANCE.matcher(describeStatement(event)).lookingAt()) {
+            return null;
+        }
+        String sql;
+        Statement statement;
+        try {
+            sql = createDialect(event).translateStatement(removeTransactionSuffix(event));
+            statement = SqlParser.parsePrepared(sql, getParserOptions(event)).statement();
+        } catch (SqlException error) {
+            // A syntax error quotes the statement, which may contain a password.
+            throw error.getCode() == ErrorCode.PARSE_ERROR
+                    ? SqlException.withMessage(ErrorCode.PARSE_ERROR, "The syntax is not supported")
+                    : error;
+        }
+        if (!(statement instanceof SchemaStatement
+                        || statement instanceof AccountStatement
+                        || statement instanceof SessionStatement.DropProgram)
+                || (statement instanceof SchemaStatement.CreateTable create && create.query() != null)) {
+            throw SqlException.unsupported("statement-based replication; set binlog_format = ROW");
+        }
+        if (statement instanceof SchemaStatement.CreateTable
+                || statement instanceof SchemaStatement.AlterTable
+                || statement instanceof SchemaStatement.CreateView) {
+            requireSupportedModes(event.settings());
+        }
+        return new SourceDefinition(event, sql, statement);
+    }
+
+    static String describeStatement(QueryEvent event) {
+        return LiteralRedaction.redactStatement(event.decodeAsUtf8(), 0, getParserOptions(event), MAX_QUOTED_LENGTH);
+    }
+
+    static Collation getCollation(String variableName, int id) {
+        return Collation.findById(id).orElseThrow(() -> SqlException.unsupported(variableName + " with id " + id));
+    }
+
+    QualifiedName resolveTable(TableName name) {
+        return new NameResolver(Strings.emptyToNull(event.database())).resolveTable(name);
+    }
+
+    private static byte[] removeTransactionSuffix(QueryEvent event) {
+        String text = new String(event.text(), ISO_8859_1);
+        return TRANSACTION_SUFFIX.matcher(text).replaceFirst("$1").getBytes(ISO_8859_1);
+    }
+
+    private static SourceDialect createDialect(QueryEvent event) {
+        QuerySettings settings = event.settings();
+        boolean isAscii = CharMatcher.ascii().matchesAllOf(event.decodeAsUtf8());
+        AccountName invoker = settings.findInvoker();
+        return new SourceDialect(
+                settings.isMariaDb(),
+                getParserOptions(event),
+                isAscii
+                        ? CharacterSet.ASCII
+                        : getCollation("character_set_client", settings.getClientCollationId())
+                                .getCharacterSet(),
+                isAscii
+                        ? CharacterSet.ASCII
+                        : getCollation("collation_connection", settings.getConnectionCollationId())
+                                .getCharacterSet(),
+                getCollation("default_collation_for_utf8mb4", settings.getUtf8mb4CollationId()),
+                settings.hasExplicitTimestampDefaults(),
+                invoker == null ? null : SqlQuoting.quoteAccount(invoker));
+    }
+
+    private static void requireSupportedModes(QuerySettings settings) {
+        UNSUPPORTED_MODE_BITS.forEach((name, bit) -> {
+            if (settings.isMariaDb()) {
+                rejectMode(settings, name, bit);
+            }
+        });
+        rejectMode(settings, "HIGH_NOT_PRECEDENCE", HIGH_NOT_PRECEDENCE_BIT);
+    }
+
+    private static void rejectMode(QuerySettings settings, String name, int bit) {
+        if ((settings.getSqlModeBits() & (1L << bit)) != 0) {
+            throw SqlException.unsupported("a definition under sql_mode " + name);
+        }
+    }
+
+    private static ParserOptions getParserOptions(QueryEvent event) {
+        List<String> modes = event.listSqlModes();
+        return new ParserOptions(
+                modes.contains("ANSI_QUOTES"),
+                modes.contains("NO_BACKSLASH_ESCAPES"),
+                modes.contains("PIPES_AS_CONCAT"),
+                modes.contains("REAL_AS_FLOAT"));
+    }
+}

@@ -1,0 +1,192 @@
+package io.blipdb.sql.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
+import io.blipdb.sql.parser.TokenCursor.TextRange;
+import io.blipdb.sql.parser.tree.DataType;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.StoredExpression;
+import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
+import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
+import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
+import io.blipdb.sql.type.CharacterSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of {@link SourceDialect#translateStatement} that spells out what the source implies in a definition. */
+final class DefinitionTranslator {
+    private record Edit(int start, int end, String text) {}
+
+    private final String sql;
+    private final SourceDialect dialect;
+    private final Statement statement;
+    private final IdentityHashMap<Object, TextRange> ranges;
+    private final List<Edit> edits = new ArrayList<>();
+
+    DefinitionTranslator(String sql, SourceDialect dialect) {
+        this.sql = sql;
+        this.dialect = dialect;
+        TokenCursor tokens = openCursor();
+        ranges = tokens.trackRanges();
+        statement = StatementParser.parseStatement(tokens);
+    }
+
+    String translateDefinitions() {
+        if (!(statement instanceof SchemaStatement) || statement instanceof SchemaStatement.CreateView) {
+            return sql;
+        }
+        List<Integer> characterSetEnds = new ArrayList<>();
+        boolean hasCollationOption = false;
+        int depth = 0;
+        for (TokenCursor tokens = openCursor(); !tokens.isAt(TokenType.END); ) {
+            ParsedColumn column = findNode(
+                    ParsedColumn.class, tokens.peek().start(), tokens.peek().end());
+            if (column != null) {
+                translateColumn(column, tokens, depth > 0);
+            } else if (depth == 0 && NameParser.acceptCharacterSetKeyword(tokens)) {
+                tokens.accept("=");
+                Token name = tokens.peek();
+                if (needsCollation(name.type() == TokenType.STRING ? name.getString() : name.name())) {
+                    characterSetEnds.add(name.end());
+                }
+            } else {
+                hasCollationOption |= depth == 0 && tokens.isAt("COLLATE");
+                depth += tokens.advance().getNestingChange();
+            }
+        }
+        if (!hasCollationOption) {
+            characterSetEnds.forEach(this::insertCollation);
+        }
+        return applyEdits();
+    }
+
+    /** Consumes the column. {@code isInList} is false for an action of ALTER TABLE without parentheses. */
+    private void translateColumn(ParsedColumn parsed, TokenCursor tokens, boolean isInList) {
+        ColumnDefinition column = parsed.column();
+        DataType type = column.type();
+        int end = getRange(parsed).end();
+        int nameEnd = tokens.advance().end();
+        if (!tokens.accept("SERIAL")) {
+            DataTypeParser.parseColumnType(tokens);
+        }
+        int typeEnd = nameEnd + tokens.getTextFrom(nameEnd, sql.length()).length();
+        while (tokens.peek().start() < end) {
+            tokens.advance();
+        }
+        if (type.collation() == null && !type.binaryCollation() && needsCollation(type.characterSet())) {
+            insertCollation(typeEnd);
+        }
+        if (type.name() == DataType.Name.TIMESTAMP && !dialect.hasExplicitTimestampDefaults()) {
+            translateImplicitTimestamp(column, typeEnd);
+        }
+        if (!dialect.isMariaDb()) {
+            return;
+        }
+        translateLargeObjectDefault(column);
+        String quotedName = SqlQuoting.quoteIdentifier(column.name());
+        if (type.name() == DataType.Name.JSON) {
+            edits.add(new Edit(nameEnd, typeEnd, " LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin "));
+            if (column.generatedAs() == null
+                    && parsed.constraints().stream().noneMatch(CheckDefinition.class::isInstance)) {
+                insertText(end, " CHECK (json_valid(" + quotedName + "))");
+            }
+        }
+        ForeignKeyDefinition reference = findNode(ForeignKeyDefinition.class, nameEnd, end);
+        if (reference != null) {
+            moveReference(getRange(reference), quotedName, tokens, isInList);
+        }
+    }
+
+    /** The column is NOT NULL. Its default, if none is written, depends on the table's other columns. */
+    private void translateImplicitTimestamp(ColumnDefinition column, int typeEnd) {
+        if (Boolean.TRUE.equals(column.nullable()) || column.generatedAs() != null) {
+            return;
+        }
+        if (column.defaultValue() == null) {
+            throw SqlException.unsupported("the TIMESTAMP column " + column.name()
+                    + " without NULL or DEFAULT under explicit_defaults_for_timestamp = OFF");
+        }
+        if (column.nullable() == null) {
+            insertText(typeEnd, " NOT NULL");
+        }
+    }
+
+    /** Only MariaDB accepts a literal without parentheses as the default of such a column. */
+    private void translateLargeObjectDefault(ColumnDefinition column) {
+        StoredExpression value = column.defaultValue();
+        if (value != null
+                && !column.expressionDefault()
+                && !value.expression().equals(ExpressionNode.Literal.NULL)
+                && column.type().name().name().matches(".*(TEXT|BLOB|JSON)")) {
+            insertText(getRange(value).start(), "(");
+            insertText(getRange(value).end(), ")");
+        }
+    }
+
+    /** Only MariaDB makes a foreign key of a column's REFERENCES. {@code tokens} are at the end of the column. */
+    private void moveReference(TextRange reference, String quotedName, TokenCursor tokens, boolean isInList) {
+        if (tokens.accept("AFTER")) {
+            tokens.advance();
+        } else {
+            tokens.accept("FIRST");
+        }
+        edits.add(new Edit(reference.start(), reference.end(), ""));
+        insertText(
+                tokens.peek().start(),
+                ", %sFOREIGN KEY (%s) %s "
+                        .formatted(
+                                isInList ? "" : "ADD ", quotedName, sql.substring(reference.start(), reference.end())));
+    }
+
+    private boolean needsCollation(@Nullable String characterSetName) {
+        return CharacterSet.UTF8MB4.getName().equalsIgnoreCase(characterSetName)
+                && dialect.utf8mb4Collation() != CharacterSet.UTF8MB4.getDefaultCollation();
+    }
+
+    private void insertCollation(int offset) {
+        insertText(offset, " COLLATE " + dialect.utf8mb4Collation().getName() + " ");
+    }
+
+    private void insertText(int offset, String text) {
+        edits.add(new Edit(offset, offset, text));
+    }
+
+    /** Insertions at one offset keep their order. */
+    private String applyEdits() {
+        edits.sort(Comparator.comparingInt(Edit::start));
+        var text = new StringBuilder();
+        int previousEnd = 0;
+        for (Edit edit : edits) {
+            text.append(sql, previousEnd, edit.start()).append(edit.text());
+            previousEnd = edit.end();
+        }
+        return text.append(sql, previousEnd, sql.length()).toString();
+    }
+
+    /** Returns the node of {@code type} that starts in {@code [start, end)}. */
+    private <T> @Nullable T findNode(Class<T> type, int start, int end) {
+        return ranges.entrySet().stream()
+                .filter(entry -> type.isInstance(entry.getKey())
+                        && entry.getValue().start() >= start
+                        && entry.getValue().start() < end)
+                .map(entry -> type.cast(entry.getKey()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private TextRange getRange(Object node) {
+        return requireNonNull(ranges.get(node));
+    }
+
+    private TokenCursor openCursor() {
+        return new TokenCursor(new TokenReader(sql, 0, dialect.options(), new int[0], false));
+    }
+}

@@ -1,0 +1,118 @@
+package io.blipdb.sql.parser;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.CharacterSet;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The part of {@link SourceDialect#translateStatement} that needs no syntax tree. It also removes comments. */
+final class TokenTranslator {
+    /** {@code separator} is the whitespace before the token. */
+    private record Lexeme(TokenType type, String separator, String text) {}
+
+    private final SourceDialect dialect;
+    private final List<Lexeme> lexemes = new ArrayList<>();
+
+    TokenTranslator(String sql, SourceDialect dialect) {
+        this.dialect = dialect;
+        // A source disables the version comments that it skips before it logs them.
+        var lexer = new Lexer(sql, 0, dialect.options(), dialect.isMariaDb());
+        int previousEnd = 0;
+        for (TokenType type = lexer.scanToken(); type != TokenType.END; type = lexer.scanToken()) {
+            String skipped = sql.substring(previousEnd, lexer.getStart());
+            previousEnd = lexer.getEnd();
+            lexemes.add(
+                    new Lexeme(type, skipped.isBlank() ? skipped : " ", sql.substring(lexer.getStart(), previousEnd)));
+        }
+    }
+
+    String translateTokens() {
+        boolean isAccountStatement = matchesAt(0, "GRANT")
+                || matchesAt(0, "REVOKE")
+                || matchesAt(0, "SET")
+                || matchesAt(1, "USER")
+                || matchesAt(1, "ROLE");
+        for (int index = 0; index < lexemes.size(); index++) {
+            if (lexemes.get(index).type() == TokenType.STRING && !isAccountStatement) {
+                translateString(index);
+            } else if (isAccountStatement && matchesAt(index, "CURRENT_USER")) {
+                replaceCurrentUser(index);
+            } else if (dialect.isMariaDb() && matchesAt(index, "FOREIGN", "KEY") && !matchesAt(index - 1, "DROP")) {
+                nameForeignKey(index);
+            }
+        }
+        var text = new StringBuilder();
+        lexemes.forEach(lexeme -> text.append(lexeme.separator()).append(lexeme.text()));
+        return text.toString();
+    }
+
+    /** A default, or a literal with an introducer, can become bytes, which are not those of UTF-8 for every client. */
+    private void translateString(int index) {
+        String text = lexemes.get(index).text();
+        CharacterSet client = dialect.clientCharacterSet();
+        CharacterSet connection = dialect.connectionCharacterSet();
+        if (index == 0 || CharMatcher.ascii().matchesAllOf(text) || (client.isUnicode() && connection.isUnicode())) {
+            return;
+        }
+        String value =
+                TokenValues.unquote(text, 0, text.length(), !dialect.options().noBackslashEscapes());
+        byte[] clientBytes = client == CharacterSet.LATIN1 ? client.encode(value) : SqlText.encode(value);
+        Lexeme previous = lexemes.get(index - 1);
+        if (previous.type() == TokenType.WORD && previous.text().startsWith("_")) {
+            replaceText(index, formatHexadecimal(clientBytes));
+        } else if (matchesAt(index - 1, "DEFAULT") || matchesAt(index - 2, "DEFAULT", "(")) {
+            boolean isConverted = client != CharacterSet.BINARY && connection != CharacterSet.BINARY;
+            replaceText(
+                    index,
+                    " _" + connection.getName()
+                            + formatHexadecimal(isConverted ? connection.encode(value) : clientBytes));
+        }
+    }
+
+    private void replaceCurrentUser(int index) {
+        String invoker = dialect.quotedInvoker();
+        if (invoker == null) {
+            throw SqlException.unsupported("CURRENT_USER in an event that does not name the account");
+        }
+        replaceText(index, invoker);
+        if (matchesAt(index + 1, "(", ")")) {
+            replaceText(index + 1, "");
+            replaceText(index + 2, "");
+        }
+    }
+
+    /** For MariaDB, the name after FOREIGN KEY is also that of a constraint that has no other. */
+    private void nameForeignKey(int index) {
+        int nameIndex = index + (matchesAt(index + 2, "IF", "NOT", "EXISTS") ? 5 : 2);
+        if (matchesAt(nameIndex + 1, "(") && !matchesAt(index - 2, "CONSTRAINT") && !matchesAt(index - 2, "EXISTS")) {
+            replaceText(
+                    index,
+                    (matchesAt(index - 1, "CONSTRAINT") ? "" : "CONSTRAINT ")
+                            + lexemes.get(nameIndex).text() + " FOREIGN");
+        }
+    }
+
+    private boolean matchesAt(int start, String... keywords) {
+        for (int offset = 0; offset < keywords.length; offset++) {
+            int index = start + offset;
+            if (index < 0
+                    || index >= lexemes.size()
+                    || !Ascii.equalsIgnoreCase(lexemes.get(index).text(), keywords[offset])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void replaceText(int index, String text) {
+        Lexeme lexeme = lexemes.get(index);
+        lexemes.set(index, new Lexeme(lexeme.type(), lexeme.separator(), text));
+    }
+
+    private static String formatHexadecimal(byte[] bytes) {
+        return " X'" + HexFormat.of().formatHex(bytes) + "'";
+    }
+}

@@ -1,0 +1,91 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import io.blipdb.testkit.operations.ReplicationScenarios.Scenario;
+import io.blipdb.testkit.operations.SourceServer.Product;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Generated statements on a followed server give equal tables, or a stop at the ALTER TABLE that cannot be reproduced.
+ * {@code -Dreplication.seed} and {@code -Dreplication.scenarios} select others and more of them.
+ */
+class SourceEqualityTest {
+    private static final long SEED = Long.getLong("replication.seed", 1);
+    private static final int ALTER_COUNT = Integer.getInteger("replication.scenarios", 100);
+
+    /** Error 1105 is an unexpected exception, which names no cause. */
+    private static final Pattern ALTER_STOP =
+            Pattern.compile("(?!1105)\\d+: .* \\(ALTER TABLE .*\\): .+", Pattern.DOTALL);
+
+    @ParameterizedTest
+    @EnumSource
+    void tablesAreEqualOrReplicationStopsAtTheCause(Product product, @TempDir Path directory) throws Exception {
+        var generator = new ReplicationScenarios(product, SEED);
+        List<String> failures = new ArrayList<>();
+        int alterStopCount = 0;
+        try (var followed = new FollowedSource(product, directory, "--binlog-row-metadata=FULL");
+                Connection source = followed.getSource().openConnection();
+                Connection replica = Operator.openConnection(followed.getNode())) {
+            Operator.executeScript(source, "CREATE DATABASE shop; USE shop");
+            Map<Scenario, List<String>> endPositions = new LinkedHashMap<>();
+            for (Scenario scenario :
+                    Iterables.concat(generator.createRowScenarios(), generator.createAlterScenarios(ALTER_COUNT))) {
+                scenario.statements().forEach(sql -> executeUnlessRefused(source, sql));
+                endPositions.put(scenario, followed.getSource().readLogEnd());
+            }
+            for (Map.Entry<Scenario, List<String>> entry : endPositions.entrySet()) {
+                Scenario scenario = entry.getKey();
+                String error = followed.waitForPosition(entry.getValue());
+                if (!error.isEmpty()) {
+                    followed.startAt(entry.getValue());
+                }
+                if (scenario.altersTable() && ALTER_STOP.matcher(error).matches()) {
+                    alterStopCount++;
+                    continue;
+                }
+                List<String> expected = TableContents.readTable(source, "shop", scenario.tableName());
+                List<String> actual = TableContents.readTable(replica, "shop", scenario.tableName());
+                if (expected.isEmpty() || !error.isEmpty() || !actual.equals(expected)) {
+                    failures.add("%s%n  error: %s%n  only on the source: %s%n  only on BlipDB: %s"
+                            .formatted(
+                                    String.join("; ", scenario.statements()),
+                                    error,
+                                    describeDifference(expected, actual),
+                                    describeDifference(actual, expected)));
+                }
+            }
+        }
+
+        assertThat(String.join("\n", failures)).as("%s, seed %d", product, SEED).isEmpty();
+        assertThat(alterStopCount).as("stops at ALTER TABLE").isLessThan(ALTER_COUNT / 2);
+    }
+
+    private static void executeUnlessRefused(Connection source, String sql) {
+        try {
+            executeSql(source, sql);
+        } catch (SQLException refusal) {
+            assertThat(refusal.getErrorCode()).as("%s: %s", sql, refusal).isPositive();
+        }
+    }
+
+    private static List<String> describeDifference(List<String> lines, List<String> otherLines) {
+        return lines.stream()
+                .filter(line -> !otherLines.contains(line))
+                .map(line -> Ascii.truncate(line, 200, "..."))
+                .toList();
+    }
+}
