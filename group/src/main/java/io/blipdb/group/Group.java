@@ -1,5 +1,6 @@
 package io.blipdb.group;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +20,11 @@ public interface Group {
     int MAX_DIRECT_MESSAGE_BYTES = 4 << 20;
 
     int getLocalMemberId();
+
+    /** Returns how long a member may be unreachable before it leaves the view. */
+    default Duration getEvictionTimeout() {
+        return GroupConfig.DEFAULT_EVICTION_TIMEOUT;
+    }
 
     /** Joins the group and delivers everything after {@code position}, which the consumer's store holds durably. */
     void start(DeliveryPosition position, GroupListener listener);

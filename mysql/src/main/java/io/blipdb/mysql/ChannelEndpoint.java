@@ -34,8 +34,8 @@ final class ChannelEndpoint implements FrameListener {
     private static final long TICK_MILLIS = 50;
     private static final int TICKS_PER_MEMBER_CHECK = 20;
 
-    /** A router pings at least every 50 ms. After this much silence, its sessions must not block others. */
-    private static final long LOCK_RELEASE_SILENCE_MILLIS = 200;
+    /** A router pings at least every 50 ms. After this much silence, it is reported as silent. */
+    private static final long REPORTED_SILENCE_MILLIS = 200;
 
     private static final long MAX_SILENCE_MILLIS = 120_000;
     private static final int SIGNING_KEY_BYTES = 32;
@@ -118,6 +118,11 @@ final class ChannelEndpoint implements FrameListener {
         long requestCount = total.requestCount() - polledInputCount;
         polledInputCount = total.requestCount();
         return new RouterActivity(total.name(), total.host(), total.sessionCount(), requestCount, total.silent());
+    }
+
+    boolean isFenced(int streamId) {
+        Fence fence = channels.findFence(id);
+        return fence == null || fence.isFenced(streamId);
     }
 
     void removeStream(int streamId) {
@@ -215,7 +220,8 @@ final class ChannelEndpoint implements FrameListener {
             openChannel();
         } else {
             abandonFencedStreams(requireNonNull(fence));
-            if (silenceMillis > LOCK_RELEASE_SILENCE_MILLIS) {
+            if (silenceMillis
+                    > loop.getResources().engine().getEvictionTimeout().toMillis()) {
                 Set<Long> blockingLockIds = loop.getResources().engine().listBlockingLockIds();
                 listStreams().forEach(stream -> stream.releaseLocks(blockingLockIds));
             }
@@ -224,7 +230,7 @@ final class ChannelEndpoint implements FrameListener {
                     router.address().getAddress().getHostAddress(),
                     streams.size(),
                     inputCount,
-                    silenceMillis > LOCK_RELEASE_SILENCE_MILLIS);
+                    silenceMillis > REPORTED_SILENCE_MILLIS);
             if (++tickCount % TICKS_PER_MEMBER_CHECK == 0) {
                 sendMembersIfChanged();
             }

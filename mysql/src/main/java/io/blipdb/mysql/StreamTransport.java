@@ -132,13 +132,14 @@ final class StreamTransport implements Transport {
         endStream();
     }
 
-    /** Gives up an idle transaction that is among {@code blockingLockIds}, because its router is silent. */
+    /** Gives up an idle transaction that is among {@code blockingLockIds}, because its router is gone. */
     void releaseLocks(Set<Long> blockingLockIds) {
         Transaction transaction = session.getState().getTransaction().findTransaction();
         if (connection.isIdle()
                 && exporter.isMovable()
                 && transaction != null
                 && blockingLockIds.contains(transaction.getLockId())) {
+            session.getMigration().abortTransaction();
             abandon();
         }
     }
@@ -205,6 +206,7 @@ final class StreamTransport implements Transport {
             return;
         }
         Progress progress = exporter.finishRequest(isRefused);
+        session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.getFrequentObjects();
         responseCount++;
         hasSentOutput = false;

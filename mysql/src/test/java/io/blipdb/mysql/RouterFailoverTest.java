@@ -325,7 +325,19 @@ class RouterFailoverTest {
     }
 
     @Test
-    void silentRouterLosesALockToAWaiter() throws Exception {
+    void silentRouterKeepsALockFromAWaiterDuringABlip() throws Exception {
+        client.execute("BEGIN; SELECT sold FROM event WHERE id = 1 FOR UPDATE");
+        direct.execute("SET innodb_lock_wait_timeout = 1");
+        links.values().forEach(link -> link.holdTraffic(true, false));
+        assertFailsWith(1205, () -> direct.execute("UPDATE event SET sold = 7 WHERE id = 1"));
+        links.values().forEach(link -> link.holdTraffic(false, false));
+
+        client.execute("UPDATE event SET sold = 1 WHERE id = 1; COMMIT");
+        assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1")).isEqualTo("1");
+    }
+
+    @Test
+    void routerThatIsSilentForTheEvictionTimeoutLosesALockToAWaiter() throws Exception {
         client.execute("BEGIN; SELECT sold FROM event WHERE id = 1 FOR UPDATE");
         links.values().forEach(link -> link.holdTraffic(true, false));
         direct.execute("UPDATE event SET sold = 7 WHERE id = 1");

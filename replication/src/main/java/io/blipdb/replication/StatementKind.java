@@ -22,5 +22,10 @@ public enum StatementKind {
     /** The only statement of its transaction. The locks of its reads are explicit if it writes and reads many rows. */
     AUTOCOMMIT,
     /** Like AUTOCOMMIT, for a batch that yields to other transactions however many rows it reads. */
-    BACKGROUND
+    BACKGROUND;
+
+    /** Returns whether the statement is the only one of its transaction. */
+    public boolean isSingleStatement() {
+        return this == AUTOCOMMIT || this == BACKGROUND;
+    }
 }

@@ -1,6 +1,7 @@
 package io.blipdb.replication;
 
 import io.blipdb.group.VersionRange;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -79,6 +80,9 @@ public interface TransactionManager {
 
     /** Returns the keys with the most conflicts seen by this node, in descending order of conflict count. */
     List<HotKey> getHotKeys();
+
+    /** Returns how long row locks outlast the silence of their holder's node or router. */
+    Duration getEvictionTimeout();
 
     /** Returns at most {@code maxCount} of the cluster's lock waits, as of this node's applied seqno. */
     List<LockWait> listLockWaits(int maxCount);

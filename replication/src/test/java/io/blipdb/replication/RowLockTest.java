@@ -28,6 +28,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowLockTest extends ClusterFixture {
+    enum MoveCause {
+        ABANDONED_STREAM,
+        RESTART,
+        SHUTDOWN
+    }
+
     @BeforeEach
     void insertLockedRows() {
         insertRows(1, 2, 3, 4);
@@ -358,33 +364,66 @@ class RowLockTest extends ClusterFixture {
 
     @ParameterizedTest(name = "holder writes: {0}")
     @ValueSource(booleans = {false, true})
-    void awaitedLockOfASilentNodeIsTakenAndItsHolderFails(boolean writes) {
+    void awaitedLockOfASilentNodeOutlastsTheBlip(boolean writes) {
         Transaction holder = executeOn(1, writes ? incrementRow(1) : lockRow(1, LockMode.EXCLUSIVE));
-        Transaction unaffectedHolder = executeOn(1, incrementRow(2));
         List<CompletableFuture<Void>> silentWaiters = List.of(startIncrement(1), startIncrement(1));
         cluster.advanceTime(Duration.ofMillis(500));
-        Transaction successor = cluster.getNode(2).createTransaction(IsolationLevel.SERIALIZABLE);
-        CompletableFuture<Void> grant = cluster.startStatement(successor, lockRow(1, LockMode.EXCLUSIVE));
+        CompletableFuture<Void> waiter = startIncrement(2);
         cluster.getScheduler().runUntilIdle();
 
         cluster.getNode(1).getGroup().setConnected(false);
         CompletableFuture<Void> commit = holder.commit();
-        cluster.advanceTime(Duration.ofMillis(120));
-        assertThat(grant).isNotDone();
-        cluster.advanceTime(Duration.ofMillis(50));
-        assertThat(grant).isCompleted();
-        assertCommits(successor);
-        cluster.advanceTime(Duration.ofSeconds(8));
+        cluster.advanceTime(Duration.ofSeconds(9));
+        assertThat(waiter).isNotDone();
+        cluster.getNode(1).getGroup().setConnected(true);
+
+        cluster.awaitSuccess(commit);
+        cluster.awaitSuccess(waiter);
+        silentWaiters.forEach(cluster::awaitSuccess);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(writes ? 14 : 13);
+    }
+
+    @ParameterizedTest(name = "holder writes: {0}")
+    @ValueSource(booleans = {false, true})
+    void evictionTakesALockAndFailsItsHolder(boolean writes) {
+        Transaction holder = executeOn(1, writes ? incrementRow(1) : lockRow(1, LockMode.EXCLUSIVE));
+        CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.getScheduler().runUntilIdle();
+        cluster.getNode(1).getGroup().setConnected(false);
+        CompletableFuture<Void> commit = holder.commit();
+
+        cluster.setInView(1, false);
+        assertThat(waiter).isCompleted();
+        cluster.setInView(1, true);
         cluster.getNode(1).getGroup().setConnected(true);
 
         assertThat(cluster.awaitFailure(commit)).isEqualTo(Reason.LOCK_LOST);
-        assertCommits(unaffectedHolder);
-        silentWaiters.forEach(cluster::awaitSuccess);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(11);
+    }
+
+    @Test
+    void silentNodeLosesItsWaitsAndTheLocksOfItsAutocommitStatements() {
+        Transaction autocommit = executeRevocableIncrement(1);
+        CompletableFuture<Void> silentWaiter = startIncrement(1);
+        cluster.advanceTime(Duration.ofMillis(500));
+        CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.getScheduler().runUntilIdle();
+
+        cluster.getNode(1).getGroup().setConnected(false);
+        CompletableFuture<Void> commit = autocommit.commit();
+        cluster.advanceTime(Duration.ofMillis(120));
+        assertThat(waiter).isNotDone();
+        cluster.advanceTime(Duration.ofMillis(50));
+        assertThat(waiter).isCompleted();
+        cluster.getNode(1).getGroup().setConnected(true);
+
+        assertThat(cluster.awaitFailure(commit)).isEqualTo(Reason.CONFLICT);
+        cluster.awaitSuccess(silentWaiter);
         assertThat(cluster.readValue(0, 1)).isEqualTo(12);
     }
 
     @Test
-    void laggingNodeKeepsItsLocksAndLosesOnlyGrantsThatNoClientHasSeen() {
+    void laggingNodeKeepsItsLocksAndItsGrants() {
         Transaction holder = executeOn(1, incrementRow(2));
         Transaction first = executeOn(0, incrementRow(1));
         CompletableFuture<Void> laggingBuyer = startIncrement(1);
@@ -395,17 +434,39 @@ class RowLockTest extends ClusterFixture {
         cluster.advanceTime(Duration.ofMillis(500));
 
         cluster.getNode(1).getGroup().setDelivering(false);
-        cluster.startStatement(holder, incrementRow(3));
         assertCommits(first);
-        cluster.advanceTime(Duration.ofMillis(200));
-        assertThat(otherBuyer).isCompleted();
         cluster.advanceTime(Duration.ofSeconds(2));
-        assertThat(wait).isNotDone();
+        assertThat(List.of(otherBuyer, wait)).noneMatch(CompletableFuture::isDone);
         cluster.getNode(1).getGroup().setDelivering(true);
 
         cluster.awaitSuccess(laggingBuyer);
+        cluster.awaitSuccess(otherBuyer);
         assertCommits(holder);
         assertThat(cluster.readValue(0, 1)).isEqualTo(13);
+    }
+
+    @Test
+    void grantThatArrivesAfterAnEvictionIsNotReported() {
+        Transaction first = executeOn(0, lockRow(1, LockMode.EXCLUSIVE));
+        Transaction stalled = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
+        CompletableFuture<Void> grant = cluster.startStatement(stalled, incrementRow(1));
+        cluster.getScheduler().runUntilIdle();
+        cluster.getNode(1).getGroup().setDelivering(false);
+        assertCommits(first);
+        cluster.getNode(1).getGroup().limitDeliveryToCurrentLog();
+        cluster.advanceTime(Duration.ofSeconds(10));
+        cluster.setInView(1, false);
+        cluster.awaitSuccess(startIncrement(2));
+        cluster.setInView(1, true);
+
+        cluster.getNode(1).getGroup().setDelivering(true);
+        cluster.advanceTime(Duration.ofSeconds(1));
+        assertThat(grant).isNotDone();
+        cluster.getNode(1).getGroup().removeDeliveryLimit();
+
+        cluster.awaitSuccess(grant);
+        assertCommits(stalled);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(12);
     }
 
     @Test
@@ -416,7 +477,7 @@ class RowLockTest extends ClusterFixture {
         assertCommits(brief);
         cluster.advanceTime(Duration.ofMillis(500));
 
-        Transaction holder = executeOn(0, incrementRow(1));
+        Transaction holder = executeRevocableIncrement(0);
         CompletableFuture<Void> waiter = startIncrement(1);
         cluster.getScheduler().runUntilIdle();
         cluster.advanceTime(Duration.ofSeconds(1));
@@ -427,7 +488,7 @@ class RowLockTest extends ClusterFixture {
 
     @Test
     void nodeThatIsCutOffRevokesNothing() {
-        Transaction holder = executeOn(0, incrementRow(1));
+        Transaction holder = executeRevocableIncrement(0);
         CompletableFuture<Void> commit = startIncrement(1);
         cluster.advanceTime(Duration.ofMillis(500));
 
@@ -494,32 +555,43 @@ class RowLockTest extends ClusterFixture {
         assertThat(List.of(waiter, write)).allMatch(CompletableFuture::isDone);
     }
 
-    @ParameterizedTest(name = "election of {0} ms")
-    @ValueSource(ints = {0, 2000})
-    void movableHolderOfASilentNodeKeepsItsLockUntilTheLogHasRunForTheMoveTimeout(int electionMillis) {
-        cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
-        CompletableFuture<Void> waiter = startIncrement(2);
-        cluster.advanceTime(Duration.ofMillis(500));
-
-        cluster.getNode(1).getGroup().setConnected(false);
-        cluster.stallLog(Duration.ofMillis(electionMillis));
-        cluster.advanceTime(Duration.ofMillis(270));
+    @ParameterizedTest
+    @EnumSource
+    void movableLockAwaitsItsTakeover(MoveCause cause) {
+        CompletableFuture<Void> waiter = startMove(cause);
+        cluster.advanceTime(Duration.ofMillis(9800));
         assertThat(waiter).isNotDone();
-        cluster.advanceTime(Duration.ofMillis(80));
+
+        Transaction moved = beginAttempt(0, 1);
+        cluster.awaitSuccess(moved.takeOverLocks());
+        cluster.advanceTime(Duration.ofSeconds(5));
+        cluster.executeStatement(moved, incrementRow(1));
+        assertThat(waiter).isNotDone();
+        assertCommits(moved);
+        cluster.awaitSuccess(waiter);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void movableLockEndsAfterTheEvictionTimeout(MoveCause cause) {
+        CompletableFuture<Void> waiter = startMove(cause);
+
+        cluster.advanceTime(Duration.ofMillis(10_200));
+
         assertThat(waiter).isCompleted();
+        assertThat(cluster.awaitFailure(beginAttempt(0, 2).takeOverLocks())).isEqualTo(Reason.LOCK_LOST);
     }
 
     @Test
-    void movableHolderKeepsAGrantThatFollowsItsNodesLastHeartbeat() {
-        Transaction first = executeOn(0, incrementRow(2));
-        cluster.advanceTime(Duration.ofMillis(500));
-        assertCommits(first);
-        cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
-        cluster.getNode(1).getGroup().setConnected(false);
-        CompletableFuture<Void> waiter = startIncrement(2);
-        cluster.advanceTime(Duration.ofMillis(250));
+    void secondMoveDuringATakeoverKeepsTheLock() {
+        CompletableFuture<Void> waiter = startMove(MoveCause.ABANDONED_STREAM);
+        Transaction interrupted = beginAttempt(0, 1);
+        interrupted.takeOverLocks();
+        interrupted.prepareMove();
+        interrupted.close();
+        cluster.advanceTime(Duration.ofSeconds(1));
 
-        cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
+        cluster.awaitSuccess(beginAttempt(1, 2).takeOverLocks());
         assertThat(waiter).isNotDone();
     }
 
@@ -534,7 +606,7 @@ class RowLockTest extends ClusterFixture {
         cluster.advanceTime(Duration.ofMillis(500));
         cluster.setMessageFault(List::of);
         assertCommits(first);
-        Transaction holder = executeOn(1, incrementRow(1));
+        Transaction holder = executeRevocableIncrement(1);
         CompletableFuture<Void> waiter = startIncrement(2);
         cluster.advanceTime(Duration.ofMillis(500));
 
@@ -552,39 +624,37 @@ class RowLockTest extends ClusterFixture {
         assertCommits(holder);
     }
 
-    @Test
-    void takeoversUnderWayExtendTheMoveTimeout() {
-        cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
-        Transaction other = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
-        other.setLockOwner(78, 0);
-        cluster.executeStatement(other, lockRow(2, LockMode.EXCLUSIVE));
-        CompletableFuture<Void> waiter = startIncrement(2);
-        cluster.advanceTime(Duration.ofMillis(500));
-
-        cluster.getNode(1).getGroup().setConnected(false);
-        cluster.advanceTime(Duration.ofMillis(250));
-        Transaction movedOther = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
-        movedOther.setLockOwner(78, 1);
-        cluster.awaitSuccess(movedOther.takeOverLocks());
-        cluster.advanceTime(Duration.ofMillis(250));
-
-        cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
-        assertThat(waiter).isNotDone();
-    }
-
-    @Test
-    void transactionThatEndsForAMoveKeepsItsLockThroughAnElection() {
+    /** Returns the commit of a transaction that waits for the lock of attempt 0, whose session has left node 1. */
+    private CompletableFuture<Void> startMove(MoveCause cause) {
         Transaction holder = beginAttempt(1, 0);
         cluster.executeStatement(holder, lockRow(1, LockMode.EXCLUSIVE));
         CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.advanceTime(Duration.ofMillis(500));
+        switch (cause) {
+            case ABANDONED_STREAM -> {
+                holder.prepareMove();
+                holder.close();
+            }
+            case RESTART -> cluster.restartNode(1);
+            case SHUTDOWN -> {
+                cluster.getNode(1).crash();
+                cluster.setInView(1, false);
+            }
+        }
+        return waiter;
+    }
 
-        holder.prepareMove();
-        holder.close();
-        cluster.stallLog(Duration.ofSeconds(2));
-        cluster.advanceTime(Duration.ofMillis(250));
-        assertThat(waiter).isNotDone();
-        cluster.advanceTime(Duration.ofMillis(100));
-        assertThat(waiter).isCompleted();
+    /** Returns an autocommit statement before its commit, whose lock a reader of its node has made explicit. */
+    private Transaction executeRevocableIncrement(int nodeId) {
+        Transaction autocommit = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
+        autocommit.setStatementKind(StatementKind.AUTOCOMMIT);
+        cluster.executeStatement(autocommit, incrementRow(1));
+        try (Transaction reader = cluster.beginTransaction(nodeId, IsolationLevel.SERIALIZABLE)) {
+            cluster.startStatement(reader, lockRow(1, LockMode.EXCLUSIVE));
+            cluster.getScheduler().runUntilIdle();
+        }
+        cluster.getScheduler().runUntilIdle();
+        return autocommit;
     }
 
     private Transaction beginAttempt(int nodeId, int attempt) {

@@ -28,6 +28,7 @@ import io.blipdb.group.state.Witness;
 import io.blipdb.group.transport.TransferPath;
 import io.blipdb.group.transport.Transport;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,11 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public int getLocalMemberId() {
         return config.localId();
+    }
+
+    @Override
+    public Duration getEvictionTimeout() {
+        return config.evictionTimeout();
     }
 
     @Override

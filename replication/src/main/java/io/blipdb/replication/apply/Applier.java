@@ -327,12 +327,7 @@ public final class Applier {
             return;
         }
         if (ChannelOperation.isOperation(message.payload())) {
-            ChannelOperation operation = ChannelOperation.decode(message.payload());
-            certifier.getChannels().applyOperation(operation);
-            if (operation instanceof ChannelOperation.Fence fence
-                    && !fence.awaitedStreamIds().isEmpty()) {
-                locks.recordMove();
-            }
+            certifier.getChannels().applyOperation(ChannelOperation.decode(message.payload()));
             certifier.advanceTo(message.seqno(), mutations);
             if (message.context() instanceof ChannelService.Request request) {
                 request.applied().complete(certifier.getChannels());

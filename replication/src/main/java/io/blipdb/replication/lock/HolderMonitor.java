@@ -16,7 +16,8 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Finds the lock holders that keep others waiting because their node is silent, or has not applied their first grant. Nodes
+ * Finds the lock holders that keep others waiting because their node is silent, or has not applied their first grant. It
+ * revokes only what no client can have seen: their nodes' waits, and the locks of single statements. Nodes
  * exchange heartbeats while locks are in use. The timers only decide when to propose a revocation; it takes effect in
  * the log, where the holder's node learns of it. The monitor of the {@link LockManager} guards it.
  */
@@ -33,8 +34,8 @@ final class HolderMonitor {
     /** A seqno that a node had applied at a time of this node's clock. */
     private record Progress(long timeNanos, long seqno) {}
 
-    /** A peer's latest progress, with this node's {@code overdueSeqno} and log time when that arrived. */
-    private record Heartbeat(Progress progress, long overdueSeqno, long logTimeNanos) {
+    /** A peer's latest progress, with this node's {@code overdueSeqno} and {@link TakeoverTimer} time when that arrived. */
+    private record Heartbeat(Progress progress, long overdueSeqno, long timerNanos) {
         /** A heartbeat that is merely older than {@code seqno} proves nothing: its node may have applied that since. */
         boolean showsLagAt(long seqno) {
             return progress.seqno() < seqno && seqno <= overdueSeqno;
@@ -42,21 +43,19 @@ final class HolderMonitor {
     }
 
     private final Group group;
-    private final MoveTimer moveTimer;
+    private final TakeoverTimer takeoverTimer;
     private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
     private final Queue<Progress> localProgress = new ArrayDeque<>();
-    private final Queue<Progress> peerProgress = new ArrayDeque<>();
     private long overdueSeqno;
-    private long lateSeqno;
     private long lastUseNanos;
     private long lastHeartbeatNanos;
     private long lastIsolationNanos;
 
     /** When this node last had no reason to expect heartbeats. */
-    private long excusedLogTimeNanos;
+    private long excusedTimerNanos;
 
-    HolderMonitor(Group group, MoveTimer moveTimer, long nowNanos) {
-        this.moveTimer = moveTimer;
+    HolderMonitor(Group group, TakeoverTimer takeoverTimer, long nowNanos) {
+        this.takeoverTimer = takeoverTimer;
         this.group = group;
         lastUseNanos = nowNanos - HEARTBEAT_LINGER_NANOS;
         lastHeartbeatNanos = lastUseNanos;
@@ -72,17 +71,8 @@ final class HolderMonitor {
                 // A relay has overtaken it. It would show a lag that its sender does not have.
                 return;
             }
-            heartbeats.put(senderId, new Heartbeat(progress, overdueSeqno, moveTimer.getLogTimeNanos()));
-            peerProgress.add(progress);
-            while (nowNanos - peerProgress.element().timeNanos() >= TIMEOUT_NANOS / 2) {
-                lateSeqno = Math.max(lateSeqno, peerProgress.remove().seqno());
-            }
+            heartbeats.put(senderId, new Heartbeat(progress, overdueSeqno, takeoverTimer.getTimeNanos()));
         }
-    }
-
-    /** Returns whether another node applied {@code seqno} so long ago that it may be revoking a grant made there. */
-    boolean isLate(long seqno) {
-        return seqno <= lateSeqno;
     }
 
     void recordProgress(long nowNanos, long appliedSeqno, boolean hasLocks) {
@@ -98,8 +88,8 @@ final class HolderMonitor {
             // This node may be the one that was paused or cut off, so the silence says nothing about the others.
             lastIsolationNanos = nowNanos;
         }
-        if (!hasLocks || lastIsolationNanos == nowNanos) {
-            excusedLogTimeNanos = moveTimer.getLogTimeNanos();
+        if (!hasLocks) {
+            excusedTimerNanos = takeoverTimer.getTimeNanos();
         }
     }
 
@@ -125,21 +115,24 @@ final class HolderMonitor {
                 && group.getStatus().view().memberIds().stream().anyMatch(id -> mayHaveFailed(id, nowNanos));
     }
 
-    /** Returns whether a member has missed heartbeats, so that the {@link MoveTimer} has to run. */
-    boolean missesHeartbeats(long nowNanos) {
-        return group.getStatus().view().memberIds().stream()
-                .anyMatch(id ->
-                        id != group.getLocalMemberId() && !isHeardWithin(id, nowNanos, 2 * HEARTBEAT_INTERVAL_NANOS));
+    /** Returns whether {@code memberId} has left the view, and its routed sessions have had the time to move. */
+    boolean hasExpired(int memberId) {
+        Heartbeat heartbeat = heartbeats.get(memberId);
+        return !group.getStatus().view().memberIds().contains(memberId)
+                && takeoverTimer.hasExpired(
+                        Math.max(excusedTimerNanos, heartbeat == null ? 0 : heartbeat.timerNanos()));
     }
 
-    /** Also cancels the waits of a failed holder's node, each of which would otherwise cost another timeout. */
+    /** Also cancels the waits of a failed holder's node, each of which would otherwise become another such holder. */
     List<LockCommand> listRevocations(LockTable table, long nowNanos) {
         List<LockCommand> revocations = new ArrayList<>();
         Set<Integer> failedMemberIds = new HashSet<>();
         for (LockHolder holder : table.getHolders()) {
             if (hasFailed(holder, nowNanos) && table.findBlockingLock(holder) != null) {
-                revocations.add(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, true));
                 failedMemberIds.add(holder.memberId);
+                if (holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT)) {
+                    revocations.add(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, true));
+                }
             }
         }
         for (LockHolder holder : table.getHolders()) {
@@ -159,13 +152,8 @@ final class HolderMonitor {
     /** Only an old grant counts, since a node need not have sent heartbeats before it had seen a lock. */
     private boolean hasFailed(LockHolder holder, long nowNanos) {
         Heartbeat heartbeat = heartbeats.get(holder.memberId);
-        if (heartbeat != null && heartbeat.showsLagAt(holder.firstGrantSeqno)) {
-            return true;
-        }
-        long silenceLogTimeNanos = Math.max(excusedLogTimeNanos, heartbeat == null ? 0 : heartbeat.logTimeNanos());
-        return holder.firstGrantSeqno <= overdueSeqno
-                && isSilent(holder.memberId, nowNanos)
-                && (holder.identity.equals(OwnerIdentity.NONE) || moveTimer.hasExpired(silenceLogTimeNanos));
+        return (heartbeat != null && heartbeat.showsLagAt(holder.firstGrantSeqno))
+                || (holder.firstGrantSeqno <= overdueSeqno && isSilent(holder.memberId, nowNanos));
     }
 
     private boolean isSilent(int memberId, long nowNanos) {

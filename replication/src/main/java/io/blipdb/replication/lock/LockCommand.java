@@ -44,7 +44,7 @@ sealed interface LockCommand {
     /** Releases all locks of the transaction, and cancels its wait. */
     record Release(long transactionId, long requestId) implements Request {}
 
-    /** Changes nothing. It shows that an idle log would accept entries, which advances the {@link MoveTimer}. */
+    /** Changes nothing. Only release 0.2.0 sends it. */
     record Probe() implements LockCommand {
         @Override
         public long transactionId() {
@@ -59,4 +59,10 @@ sealed interface LockCommand {
      * effect unless {@code grantSeqno} is still the seqno of the transaction's latest grant.
      */
     record Revoke(long transactionId, long grantSeqno, boolean takesLocks) implements LockCommand {}
+
+    /**
+     * Releases a routed transaction whose node has left the view, unless it has had a grant or a takeover since
+     * {@code grantSeqno}. It needs cluster version 4.
+     */
+    record Expire(long transactionId, long grantSeqno) implements LockCommand {}
 }

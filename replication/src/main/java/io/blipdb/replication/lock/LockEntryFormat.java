@@ -21,6 +21,7 @@ public final class LockEntryFormat {
     private static final int CANCEL_WAIT = 4;
     private static final int REVOKE = 5;
     private static final int PROBE = 6;
+    private static final int EXPIRE = 7;
 
     private LockEntryFormat() {}
 
@@ -61,6 +62,7 @@ public final class LockEntryFormat {
                 request.identity().writeTo(writer.writeByte(TAKE_OVER).writeVarint(request.requestId()));
             case Release request -> writer.writeByte(RELEASE).writeVarint(request.requestId());
             case LockCommand.Probe _ -> writer.writeByte(PROBE);
+            case LockCommand.Expire expiry -> writer.writeByte(EXPIRE).writeVarint(expiry.grantSeqno());
             case CancelWait _ -> writer.writeByte(CANCEL_WAIT);
             case Revoke revocation ->
                 writer.writeByte(REVOKE).writeVarint(revocation.grantSeqno()).writeBoolean(revocation.takesLocks());
@@ -88,6 +90,7 @@ public final class LockEntryFormat {
             case TAKE_OVER -> new TakeOver(transactionId, reader.readVarint(), OwnerIdentity.readFrom(reader));
             case RELEASE -> new Release(transactionId, reader.readVarint());
             case PROBE -> new LockCommand.Probe();
+            case EXPIRE -> new LockCommand.Expire(transactionId, reader.readVarint());
             case CANCEL_WAIT -> new CancelWait(transactionId);
             case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readBoolean());
             default -> throw new IllegalArgumentException("Unknown lock command type " + type);

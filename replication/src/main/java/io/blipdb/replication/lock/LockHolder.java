@@ -37,6 +37,11 @@ final class LockHolder {
         this.identity = identity;
     }
 
+    /** Returns whether it holds locks that a later attempt on another node may take over. */
+    boolean hasMovableLocks() {
+        return identity.isMovable() && !grantedLocks.isEmpty();
+    }
+
     Iterable<Lock> getLocks() {
         return awaitedLock == null ? grantedLocks : Iterables.concat(grantedLocks, List.of(awaitedLock));
     }

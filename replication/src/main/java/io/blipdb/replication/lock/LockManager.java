@@ -44,7 +44,7 @@ public final class LockManager {
     private final ContentionTracker contention;
     private final Ticker ticker;
     private final LockOutbox outbox;
-    private final MoveTimer moveTimer;
+    private final TakeoverTimer takeoverTimer;
     private final HolderMonitor monitor;
     private final LockRequests requests;
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
@@ -55,7 +55,7 @@ public final class LockManager {
     private final List<LockCommand> appliedCommands = new ArrayList<>();
     private final List<LockEvent> events = new ArrayList<>();
 
-    /** The transactions that have ended here and keep their locks for a takeover, with the log time of their end. */
+    /** The transactions that have ended here and keep their locks for a takeover, with the time of their end. */
     private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
 
     private final Queue<LockCommand> localCommands = new ArrayDeque<>();
@@ -67,10 +67,10 @@ public final class LockManager {
         this.contention = contention;
         this.ticker = ticker;
         this.outbox = new LockOutbox(group, ticker);
-        this.requests = new LockRequests(this::queueCommand, counters, ticker);
+        this.requests = new LockRequests(this::queueCommand, counters, group.getEvictionTimeout(), ticker);
         this.nextOrphanSearchNanos = ticker.read();
-        this.moveTimer = new MoveTimer(ticker.read());
-        this.monitor = new HolderMonitor(group, moveTimer, ticker.read());
+        this.takeoverTimer = new TakeoverTimer(group.getEvictionTimeout(), ticker.read());
+        this.monitor = new HolderMonitor(group, takeoverTimer, ticker.read());
     }
 
     /** Returns whether locks exclude across nodes, and a granted request serves as a read barrier. */
@@ -198,8 +198,8 @@ public final class LockManager {
         if (owner.hasSentCommand) {
             synchronized (this) {
                 boolean isInTable = table.hasHolder(owner.id, _ -> true);
-                if (owner.isMoving && isInTable && !owner.isEnded) {
-                    movingOwners.putIfAbsent(owner, moveTimer.getLogTimeNanos());
+                if (owner.isMoving && (isInTable || owner.pendingCommandCount > 0) && !owner.isEnded) {
+                    movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
                 } else if (!owner.isEnded) {
                     requests.endTransaction(owner, isInTable, completions);
                     applyLocalCommands(completions);
@@ -214,20 +214,10 @@ public final class LockManager {
         LockOutbox.Entry entry = (LockOutbox.Entry) message.context();
         List<LockCommand> commands = entry == null ? LockEntryFormat.decodeEntry(message.payload()) : entry.commands;
         table.applyCommands(commands, message.originId(), message.seqno(), window::hasConflict);
-        for (LockCommand command : commands) {
-            if (command instanceof LockCommand.TakeOver) {
-                recordMove();
-            }
-        }
         if (entry != null) {
             appliedCommands.addAll(commands);
             outbox.onEntryEnded();
         }
-    }
-
-    /** Records that the log shows a router moving sessions, whose takeovers must not lose to a timeout. */
-    public void recordMove() {
-        moveTimer.recordMove();
     }
 
     /** Loads the locks of {@code writesets}, which the applier is about to certify, into the CPU cache. */
@@ -332,10 +322,10 @@ public final class LockManager {
             }
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
             if (isReplicated && isPrimary) {
+                takeoverTimer.advanceClock(nowNanos);
                 monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
-                moveTimer.recordProgress(nowNanos, appliedState.getAppliedSeqno());
                 releaseUnmovedLocks(completions);
-                sendMaintenanceCommands(hasQueuedOwner, nowNanos);
+                sendMaintenanceCommands(hasQueuedOwner, appliedState.getClusterVersion(), nowNanos);
             }
         });
         if (isReplicated && isPrimary) {
@@ -346,7 +336,7 @@ public final class LockManager {
     private void releaseUnmovedLocks(CompletionBatch completions) {
         for (var entries = movingOwners.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<LockOwner, Long> entry = entries.next();
-            if (!moveTimer.hasExpired(entry.getValue())) {
+            if (!takeoverTimer.hasExpired(entry.getValue())) {
                 return;
             }
             if (!entry.getKey().isEnded) {
@@ -357,7 +347,7 @@ public final class LockManager {
     }
 
     /** Revokes the locks of failed holders, and releases those that an earlier process or a lost command has left. */
-    private void sendMaintenanceCommands(boolean hasQueuedOwner, long nowNanos) {
+    private void sendMaintenanceCommands(boolean hasQueuedOwner, int clusterVersion, long nowNanos) {
         if (requests.hasPendingMaintenance()) {
             return;
         }
@@ -365,17 +355,30 @@ public final class LockManager {
             table.readTable(current -> monitor.listRevocations(current, nowNanos))
                     .forEach(requests::sendMaintenanceCommand);
         }
-        if (!movingOwners.isEmpty() || (hasQueuedOwner && monitor.missesHeartbeats(nowNanos))) {
-            requests.sendMaintenanceCommand(new LockCommand.Probe());
-        }
         if (nowNanos - nextOrphanSearchNanos >= 0) {
             nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
-            table.readTable(current -> current.getHolders().stream()
-                            .filter(holder -> holder.memberId == memberId && !requests.hasOwner(holder.transactionId))
-                            .map(holder -> new LockCommand.Release(holder.transactionId, 0))
-                            .toList())
+            table.readTable(current -> listOrphanCommands(current, clusterVersion))
                     .forEach(requests::sendMaintenanceCommand);
         }
+    }
+
+    private List<LockCommand> listOrphanCommands(LockTable current, int clusterVersion) {
+        List<LockCommand> commands = new ArrayList<>();
+        for (LockHolder holder : current.getHolders()) {
+            if (holder.memberId != memberId) {
+                if (clusterVersion >= VersionRange.VERSION_4 && monitor.hasExpired(holder.memberId)) {
+                    commands.add(new LockCommand.Expire(holder.transactionId, holder.grantSeqno));
+                }
+            } else if (!requests.hasOwner(holder.transactionId)) {
+                // A routed session of the earlier process may still be moving.
+                if (!holder.hasMovableLocks() || takeoverTimer.hasExpired(0)) {
+                    commands.add(new LockCommand.Release(holder.transactionId, 0));
+                } else if (holder.awaitedLock != null) {
+                    commands.add(new LockCommand.CancelWait(holder.transactionId));
+                }
+            }
+        }
+        return commands;
     }
 
     private boolean isHeld(LockOwner owner, Access access) {
@@ -454,10 +457,7 @@ public final class LockManager {
         return completions -> {
             endedCommands.forEach(requests::recordCommandEnd);
             takenEvents.forEach(requests::handleEvent);
-            requests.dispatchAnswers(
-                    owner ->
-                            isReplicated && table.hasHolder(owner.id, holder -> monitor.isLate(holder.firstGrantSeqno)),
-                    completions);
+            requests.dispatchAnswers(completions);
         };
     }
 }

@@ -17,6 +17,7 @@ public final class LockOwner {
         final Waiter waiter;
         final LockPurpose purpose;
         long requestId;
+        long sentNanos;
         long remainingNanos;
         boolean isAnswered;
 
@@ -72,6 +73,13 @@ public final class LockOwner {
 
     public void setIdentity(long ownerId, int attempt) {
         identity = new OwnerIdentity(ownerId, attempt);
+    }
+
+    /** Tells whether the transaction ends with its current statement. Its first lock command fixes that. */
+    public void setSingleStatement(boolean isSingleStatement) {
+        if (!hasSentCommand && !identity.isMovable()) {
+            identity = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
+        }
     }
 
     public void setCommitting(boolean committing) {

@@ -11,6 +11,7 @@ import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.Waiter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +36,9 @@ final class LockRequests {
     private final Counters counters;
     private final Ticker ticker;
 
+    /** The node may have been evicted since it sent a request this old, and so have lost the grant. */
+    private final long lateGrantAgeNanos;
+
     /** The transactions that have sent a command, by id, until they have ended and their commands are applied. */
     private final Map<Long, LockOwner> owners = new LinkedHashMap<>();
 
@@ -49,7 +52,8 @@ final class LockRequests {
     /** The commands in flight that belong to none of {@code owners}. */
     private int pendingMaintenanceCount;
 
-    LockRequests(Consumer<LockCommand> sender, Counters counters, Ticker ticker) {
+    LockRequests(Consumer<LockCommand> sender, Counters counters, Duration evictionTimeout, Ticker ticker) {
+        this.lateGrantAgeNanos = evictionTimeout.toNanos() / 2;
         this.sender = sender;
         this.counters = counters;
         this.ticker = ticker;
@@ -185,15 +189,14 @@ final class LockRequests {
         }
     }
 
-    /** {@code mayBeRevoked} tells whether another node may be revoking the first grant of a transaction. */
-    void dispatchAnswers(Predicate<LockOwner> mayBeRevoked, CompletionBatch completions) {
+    void dispatchAnswers(CompletionBatch completions) {
         for (LockOwner owner : answeredOwners) {
             Wait wait = owner.wait;
             if (wait == null || !wait.isAnswered) {
                 continue;
             }
-            if (wait.failure == null && wait.isRepeatable && !owner.holdsPromisedLocks && mayBeRevoked.test(owner)) {
-                // Either the revocation precedes the repeated request, or that makes it void.
+            if (wait.failure == null && wait.isRepeatable && ticker.read() - wait.sentNanos >= lateGrantAgeNanos) {
+                // A loss of the grant precedes the answer to the repeated request.
                 sendAwaitedRequest(owner, wait);
                 wait.isRepeatable = false;
                 continue;
@@ -280,7 +283,8 @@ final class LockRequests {
     private void sendAwaitedRequest(LockOwner owner, Wait wait) {
         wait.requestId = ++lastRequestId;
         LockCommand.Request request = wait.requestFactory.apply(wait.requestId);
-        wait.isRepeatable = request instanceof LockCommand.Acquire;
+        wait.sentNanos = ticker.read();
+        wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.equals(OwnerIdentity.SINGLE_STATEMENT);
         wait.isAnswered = false;
         wait.failure = null;
         sendCommand(owner, request);
@@ -316,7 +320,7 @@ final class LockRequests {
     private static TransactionException createLockLostException(@Nullable Access lock) {
         return new TransactionException(
                 Reason.LOCK_LOST,
-                "A row lock of the transaction was revoked while its node was unreachable",
+                "A row lock of the transaction was lost while its node or router was unreachable",
                 lock == null ? TransactionException.UNKNOWN_KEYSPACE_ID : Keys.getKeyspaceId(lock.key()));
     }
 }

@@ -150,6 +150,12 @@ final class LockTable {
                     cancelWait(holder);
                 }
             }
+            case LockCommand.Expire expiry -> {
+                if (holder != null && holder.grantSeqno == expiry.grantSeqno()) {
+                    removeHolder(holder);
+                    listener.onEvent(holder.memberId, new LockEvent.LocksLost(holder.transactionId, null));
+                }
+            }
             case LockCommand.Revoke revocation -> {
                 if (holder != null && holder.grantSeqno == revocation.grantSeqno()) {
                     revokeLocks(holder, revocation.takesLocks() ? findBlockingLock(holder) : null);
@@ -168,12 +174,19 @@ final class LockTable {
         }
     }
 
-    /** Removes the transactions of the members that are not in the view of {@code memberIds}. */
+    /**
+     * Ends the transactions of the members that are not in the view of {@code memberIds}. A member that shuts down leaves
+     * at once, so the locks of a routed one remain until a takeover or a {@link LockCommand.Expire}.
+     */
     void retainMembers(List<Integer> memberIds, long viewSeqno) {
         seqno = viewSeqno;
         for (LockHolder holder : List.copyOf(holders.getHolders())) {
             if (!memberIds.contains(holder.memberId)) {
-                removeHolder(holder);
+                if (clusterVersion >= VersionRange.VERSION_4 && holder.hasMovableLocks()) {
+                    cancelWait(holder);
+                } else {
+                    removeHolder(holder);
+                }
                 listener.onEvent(holder.memberId, new LockEvent.LocksLost(holder.transactionId, null));
             }
         }

@@ -7,6 +7,13 @@ import io.blipdb.replication.codec.BinaryWriter;
 record OwnerIdentity(long ownerId, int attempt) {
     static final OwnerIdentity NONE = new OwnerIdentity(0, 0);
 
+    /** Of a transaction that ends with its only statement. No client sees its locks, so other nodes may revoke them. */
+    static final OwnerIdentity SINGLE_STATEMENT = new OwnerIdentity(0, 1);
+
+    boolean isMovable() {
+        return ownerId != 0;
+    }
+
     boolean precedes(OwnerIdentity other) {
         return ownerId == other.ownerId && attempt < other.attempt;
     }

@@ -21,6 +21,7 @@ import io.blipdb.replication.transaction.TransactionServices;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.Store;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,11 @@ record ReplicaTransactionManager(
     @Override
     public List<HotKey> getHotKeys() {
         return services.contention().getHotKeys();
+    }
+
+    @Override
+    public Duration getEvictionTimeout() {
+        return group.getEvictionTimeout();
     }
 
     @Override

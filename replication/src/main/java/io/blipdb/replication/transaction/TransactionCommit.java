@@ -85,7 +85,7 @@ final class TransactionCommit implements CommitRequest {
         return table.getEncodedBytes() + table.getAccessWeightBytes() > MAX_INLINE_ENCODING_BYTES;
     }
 
-    /** The turn is a lock, so the writeset's commit releases it, and it is revoked if this node fails. */
+    /** The turn is a lock, so the writeset's commit releases it, and so does the failure of this node. */
     @Override
     public @Nullable CompletableFuture<@Nullable Void> acquireTurn() {
         if (!services.resources().getLimits().needsTurn(data.getTable().getEncodedBytes())) {

@@ -307,8 +307,7 @@ final class TransactionLocks {
     /** The steps that confirm the claims so far. Each step continues with the next, at once or after a wait. */
     private final class Confirmation {
         private final LockOwner owner = settings.getLockOwner();
-        private final StatementKind kind = settings.getStatementKind();
-        private final boolean isOnlyStatement = kind == StatementKind.AUTOCOMMIT || kind == StatementKind.BACKGROUND;
+        private final boolean isOnlyStatement = settings.getStatementKind().isSingleStatement();
         private final boolean isExecuting;
         private List<Access> reads = concat(claims.readKeys, claims.ranges);
         private boolean hasLockedReads;

@@ -36,6 +36,7 @@ final class TransactionSettings {
     LockOwner getLockOwner() {
         if (lockOwner == null) {
             lockOwner = new LockOwner(services.transactionIds().getAsLong(), executor);
+            lockOwner.setSingleStatement(statementKind.isSingleStatement());
         }
         return lockOwner;
     }
@@ -59,5 +60,8 @@ final class TransactionSettings {
 
     void setStatementKind(StatementKind kind) {
         statementKind = kind;
+        if (lockOwner != null) {
+            lockOwner.setSingleStatement(kind.isSingleStatement());
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.testing;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.BroadcastFailure;
@@ -15,9 +16,11 @@ import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +33,7 @@ public final class FakeGroup implements Group {
         final List<Entry> log = new ArrayList<>();
         final Map<Integer, FakeGroup> members = new TreeMap<>();
         long firstRetainedSeqno = 1;
+        final Set<Integer> absentMemberIds = new HashSet<>();
         int sequencerId;
         boolean isOrdering = true;
         Function<byte[], List<byte[]>> messageFault = List::of;
@@ -40,6 +44,9 @@ public final class FakeGroup implements Group {
     /** The context of an entry without a payload that changes the cluster version. */
     record VersionChange(int clusterVersion) {}
 
+    /** Likewise for a new view. */
+    record ViewChange(View view) {}
+
     private final Shared shared;
     private final int memberId;
     private final Random random;
@@ -47,6 +54,7 @@ public final class FakeGroup implements Group {
     private final Executor broadcasts;
     private GroupListener listener;
     private long deliveredSeqno;
+    private long maxDeliveredSeqno = Long.MAX_VALUE;
     private boolean connected = true;
     private boolean primary = true;
     private boolean delivering = true;
@@ -80,6 +88,16 @@ public final class FakeGroup implements Group {
         network.execute(this::deliverEntries);
     }
 
+    /** Withholds the entries that are ordered from now on. */
+    public void limitDeliveryToCurrentLog() {
+        maxDeliveredSeqno = shared.log.size();
+    }
+
+    public void removeDeliveryLimit() {
+        maxDeliveredSeqno = Long.MAX_VALUE;
+        network.execute(this::deliverEntries);
+    }
+
     public void setPrimary(boolean primary) {
         this.primary = primary;
         listener.onPrimaryChanged(primary);
@@ -92,6 +110,16 @@ public final class FakeGroup implements Group {
 
     public void changeClusterVersion(int clusterVersion) {
         broadcast(new byte[0], new VersionChange(clusterVersion));
+    }
+
+    /** Orders a view with or without {@code otherId}. */
+    public void setInView(int otherId, boolean isInView) {
+        if (isInView) {
+            shared.absentMemberIds.remove(otherId);
+        } else {
+            shared.absentMemberIds.add(otherId);
+        }
+        broadcast(new byte[0], new ViewChange(getStatus().view()));
     }
 
     public int getBarrierCount() {
@@ -186,7 +214,7 @@ public final class FakeGroup implements Group {
                         member.deliveredSeqno,
                         VersionRange.SUPPORTED))
                 .toList();
-        var view = new View(1, List.copyOf(shared.members.keySet()));
+        var view = new View(1, List.copyOf(Sets.difference(shared.members.keySet(), shared.absentMemberIds)));
         return new GroupStatus(
                 1,
                 VersionRange.SUPPORTED.newest(),
@@ -203,7 +231,8 @@ public final class FakeGroup implements Group {
     }
 
     private void deliverEntries() {
-        while (delivering && !awaitingFullCopy && deliveredSeqno < shared.log.size()) {
+        long endSeqno = Math.min(shared.log.size(), maxDeliveredSeqno);
+        while (delivering && !awaitingFullCopy && deliveredSeqno < endSeqno) {
             if (deliveredSeqno + 1 < shared.firstRetainedSeqno) {
                 awaitingFullCopy = true;
                 listener.onFullCopyNeeded(shared.members.keySet().stream()
@@ -219,10 +248,11 @@ public final class FakeGroup implements Group {
                         switch (entry.context()) {
                             case VersionChange change ->
                                 new Delivery.VersionChange(deliveredSeqno, change.clusterVersion());
+                            case ViewChange change -> new Delivery.ViewChange(deliveredSeqno, change.view());
                             case null, default ->
                                 new Delivery.Message(deliveredSeqno, entry.origin().memberId, entry.payload(), context);
                         });
-            } while (deliveredSeqno < shared.log.size() && random.nextInt(4) > 0);
+            } while (deliveredSeqno < endSeqno && random.nextInt(4) > 0);
             listener.onDeliver(new DeliveryBatch(deliveries, new DeliveryPosition(deliveredSeqno, new byte[] {1})));
         }
     }

@@ -96,6 +96,12 @@ public final class TestCluster {
         scheduler.runUntilIdle();
     }
 
+    /** Makes node 0 order a view with or without {@code nodeId}. */
+    public void setInView(int nodeId, boolean isInView) {
+        getNode(0).getGroup().setInView(nodeId, isInView);
+        scheduler.runUntilIdle();
+    }
+
     public void changeSequencer(int nodeId) {
         shared.sequencerId = nodeId;
     }

@@ -14,6 +14,7 @@ import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.type.codec.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class SessionMigration {
     private boolean isRouted;
     private boolean isMoving;
     private boolean expectsRowLocks;
+
+    /** Whether the router may have been told of row locks, which the session's next node would then take over. */
+    private boolean hasReportedRowLocks;
 
     /** The settings version for which {@link #hasMovableSettings} was computed. */
     private long checkedSettingsVersion = -1;
@@ -139,6 +143,16 @@ public final class SessionMigration {
      */
     public void expectRowLocks(byte[] latestStatus) {
         expectsRowLocks = SessionStatus.decode(latestStatus).holdsRowLocks();
+        hasReportedRowLocks = expectsRowLocks;
+    }
+
+    /**
+     * Follows each response. If {@code isFenced}, the router has repeated the request elsewhere, perhaps to the end of its
+     * transaction, so nobody would take over the row locks that it has got here.
+     */
+    public void recordResponse(BooleanSupplier isFenced) {
+        hasReportedRowLocks = session.getState().getTransaction().holdsRowLocks()
+                && (hasReportedRowLocks || !isFenced.getAsBoolean());
     }
 
     /**
@@ -192,7 +206,7 @@ public final class SessionMigration {
     /** Rolls back. After {@link #closeForMove}, the row locks remain for the session's next node. */
     void rollBackTransaction() {
         SessionTransaction transaction = session.getState().getTransaction();
-        if (isMoving) {
+        if (isMoving && hasReportedRowLocks) {
             transaction.rollbackForMove();
         }
         transaction.rollback();

@@ -162,6 +162,11 @@ public final class SqlEngine implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns how long row locks outlast the silence of their holder's router. */
+    public Duration getEvictionTimeout() {
+        return transactionManager.getEvictionTimeout();
+    }
+
     /** Waits until no statement runs on a worker thread, or until {@code timeout} has passed. */
     public void awaitIdleWorkers(Duration timeout) {
         workers.awaitIdle(timeout);

@@ -257,8 +257,8 @@ public final class SessionTransaction {
     /**
      * Like {@link #commit()}, with a tag.
      *
-     * @param tagSupplier is called if there are writes, when the transaction no longer appears open. It returns the tag
-     *     of the writeset, or null for none.
+     * @param tagSupplier is called if there are writes, or row locks that a repetition on another node would miss, when
+     *     the transaction no longer appears open. It returns the tag of the writeset, or null for none.
      */
     public CompletableFuture<?> commit(Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
         Transaction replicated = transaction;
@@ -271,7 +271,8 @@ public final class SessionTransaction {
         committing.setKeepsLocksAfterFailedCommit(true);
         CompletableFuture<@Nullable CommitTag> tag;
         try {
-            tag = committing.hasWrites() ? tagSupplier.get() : null;
+            boolean needsOutcome = committing.hasWrites() || (moveCount != NEVER_MOVES && committing.holdsLocks());
+            tag = needsOutcome ? tagSupplier.get() : null;
         } catch (RuntimeException failure) {
             tag = CompletableFuture.failedFuture(failure);
         }
@@ -330,7 +331,7 @@ public final class SessionTransaction {
     /** Rolls back, but keeps the row locks until another node has had the time to take them over. */
     public void rollbackForMove() {
         Transaction holder = transaction != null ? transaction : retry != null ? retry : committed;
-        if (holder != null && holder.holdsLocks()) {
+        if (holder != null) {
             holder.cancelStatement();
             transaction = null;
             retry = null;

@@ -18,9 +18,6 @@ public sealed interface Event {
     /** Adds {@code element}, which is unique in the history, to the list at {@code key}. */
     record Append(int key, int element) implements Event {}
 
-    /** The operation asks for the lock of the row at {@code key}. */
-    record Lock(int key) implements Event {}
-
     /** An action outside the database, which no rollback undoes, and which must happen once for each {@code key}. */
     record ExternalEffect(int key) implements Event {}
 

@@ -20,15 +20,15 @@ import java.util.random.RandomGenerator;
 
 /**
  * Locks an account FOR UPDATE, charges its due invoice outside the database, and marks that as paid. A second charge is
- * excused only if a user of the account failed or was slow, since a lock may be taken from an unreachable holder.
+ * excused only if the other charge's node failed, or may have been evicted.
  */
 final class ExternalEffectWorkload implements Workload {
     private static final int ACCOUNT_COUNT = 64;
     private static final int OPERATIONS_PER_INVOICE = 3;
     private static final Duration CHARGE_TIME = Duration.ofMillis(5);
 
-    /** Less than the silence after which a node loses its locks. */
-    private static final Duration MAX_UNDISTURBED_TIME = Duration.ofMillis(100);
+    /** No shorter fault costs a node its locks. */
+    private static final Duration MAX_BLIP_TIME = Duration.ofSeconds(8);
 
     private final AtomicInteger operationCount = new AtomicInteger();
 
@@ -43,7 +43,6 @@ final class ExternalEffectWorkload implements Workload {
     public void runOperation(Session session, RandomGenerator random) throws SQLException {
         int invoice = operationCount.incrementAndGet() / OPERATIONS_PER_INVOICE;
         int account = invoice % ACCOUNT_COUNT;
-        session.recordEvent(new Event.Lock(account));
         session.beginTransaction(Isolation.chooseLevel(random));
         Reply paid = session.executeSql(
                 "SELECT paid_invoice FROM billing WHERE %s = ? FOR UPDATE%s"
@@ -62,32 +61,21 @@ final class ExternalEffectWorkload implements Workload {
     @Override
     public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations) {
         ListMultimap<Integer, Operation> chargesByInvoice = ArrayListMultimap.create();
-        ListMultimap<Integer, Operation> disturbedByAccount = ArrayListMultimap.create();
         for (Operation operation : history) {
             operation
                     .getEvents(Event.ExternalEffect.class)
                     .forEach(charge -> chargesByInvoice.put(charge.key(), operation));
-            if (operation.hasNodeError()
-                    || operation.endNanos() - operation.startNanos() > MAX_UNDISTURBED_TIME.toNanos()) {
-                operation.getEvents(Event.Lock.class).forEach(lock -> disturbedByAccount.put(lock.key(), operation));
-            }
         }
         for (int invoice : chargesByInvoice.keySet()) {
             List<Operation> charges = chargesByInvoice.get(invoice);
-            if (charges.size() > 1 && !isExcused(charges, disturbedByAccount.get(invoice % ACCOUNT_COUNT))) {
+            if (charges.stream().filter(charge -> !mayHaveLostItsNode(charge)).count() > 1) {
                 violations.add(Kind.REPEATED_EFFECT, "invoice " + invoice + " was charged by each of " + charges);
             }
         }
     }
 
-    private static boolean isExcused(List<Operation> charges, List<Operation> disturbedOperations) {
-        long committedCount = charges.stream()
-                .filter(charge -> charge.outcome() == Outcome.COMMITTED)
-                .count();
-        return committedCount <= 1
-                && disturbedOperations.stream()
-                        .anyMatch(disturbed -> charges.stream()
-                                .anyMatch(charge -> charge.startNanos() <= disturbed.endNanos()
-                                        && disturbed.startNanos() <= charge.endNanos()));
+    private static boolean mayHaveLostItsNode(Operation charge) {
+        return charge.outcome() != Outcome.COMMITTED
+                && (charge.hasNodeError() || charge.endNanos() - charge.startNanos() > MAX_BLIP_TIME.toNanos());
     }
 }

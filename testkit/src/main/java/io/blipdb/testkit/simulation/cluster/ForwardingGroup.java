@@ -8,6 +8,7 @@ import io.blipdb.group.GroupListener;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.group.Member;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +23,11 @@ public class ForwardingGroup implements Group {
     @Override
     public int getLocalMemberId() {
         return delegate.getLocalMemberId();
+    }
+
+    @Override
+    public Duration getEvictionTimeout() {
+        return delegate.getEvictionTimeout();
     }
 
     @Override
