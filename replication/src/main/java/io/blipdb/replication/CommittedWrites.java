@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of one committed transaction, each of a different key. A deleted range appears as its first key. */
@@ -15,4 +16,7 @@ public interface CommittedWrites {
 
     /** Reads the value before this transaction, perhaps from the disk. It is undefined within a deleted range. */
     byte @Nullable [] readPreviousValue(int index);
+
+    /** Returns the annotations in the order of their addition. Each access decodes one. */
+    List<Annotation> getAnnotations();
 }

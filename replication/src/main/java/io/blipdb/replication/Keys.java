@@ -21,6 +21,9 @@ public final class Keys {
      * those on other keys order the waiters of table locks. */
     public static final int TURN_KEYSPACE_ID = 14;
 
+    /** It holds no data. From cluster version 4, a write to it in a writeset is an annotation, which is not applied. */
+    public static final int ANNOTATION_KEYSPACE_ID = 13;
+
     private Keys() {}
 
     public static int getKeyspaceId(byte[] key) {

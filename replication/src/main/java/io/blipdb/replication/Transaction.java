@@ -186,6 +186,15 @@ public interface Transaction extends AutoCloseable {
 
     void delete(byte[] key);
 
+    /** Returns whether {@code key} exists because this transaction has inserted it. No I/O. */
+    boolean hasInserted(byte[] key);
+
+    /**
+     * Passes {@code key} and {@code value} to the {@link ChangeSink} with the commit, without storing them. A rollback
+     * to a savepoint discards them like a write. Before cluster version 4 it has no effect.
+     */
+    void addAnnotation(byte[] key, byte[] value);
+
     /**
      * Writes an entry of a non-unique index, or deletes it if {@code value} is null. It is cheaper than {@link #put}:
      * it takes no lock, because the write of its row does.

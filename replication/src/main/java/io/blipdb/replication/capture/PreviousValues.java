@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.blipdb.replication.Annotation;
 import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.replication.DeltaEvaluator;
@@ -77,6 +79,7 @@ final class PreviousValues {
         private final long seqno;
         private final List<Mutation> mutations;
         private final List<GuardedDelta> deltas;
+        private final List<Mutation> annotations;
         private final List<Supplier<byte @Nullable []>> deltaResults = new ArrayList<>();
         /** By index; null if the value was not read ahead. */
         private final byte[] @Nullable [] baseValues;
@@ -85,6 +88,7 @@ final class PreviousValues {
             this.seqno = seqno;
             mutations = writeset.mutations();
             deltas = writeset.deltas();
+            annotations = writeset.annotations();
             baseValues = new byte[Math.min(getCount(), MAX_READ_AHEAD_WRITE_COUNT)][];
             long sizeBytes = 0;
             for (int index = 0; index < baseValues.length && sizeBytes < MAX_READ_AHEAD_BYTES; index++) {
@@ -127,6 +131,11 @@ final class PreviousValues {
             }
             byte[] value = index < baseValues.length ? baseValues[index] : null;
             return () -> value == null ? base.get(key, false) : value == ABSENT ? null : value;
+        }
+
+        @Override
+        public List<Annotation> getAnnotations() {
+            return Lists.transform(annotations, write -> Annotation.decodeValue(((Mutation.Put) write).copyValue()));
         }
 
         @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
 import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.channel.ChannelOperation;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.storage.Mutation;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastSeenSeqno the origin has validated all accesses against every writeset up to this seqno
  * @param transactionId identifies the transaction to its origin and to the lock server
  * @param tag present if the session is routed
+ * @param annotations the writes that encode an {@link io.blipdb.replication.Annotation}, which are not applied
  */
 public record Writeset(
         long lastSeenSeqno,
@@ -26,7 +28,8 @@ public record Writeset(
         @Nullable CommitTag tag,
         List<Access> accesses,
         List<Mutation> mutations,
-        List<GuardedDelta> deltas) {
+        List<GuardedDelta> deltas,
+        List<Mutation> annotations) {
 
     /** Names the encoding and the certification rules. A release that changes either adds a version. */
     static final int FORMAT_VERSION = 1;
@@ -64,6 +67,7 @@ public record Writeset(
                 tagFlag == 0 ? null : CommitTag.readFrom(reader),
                 new ArrayList<>(16),
                 new ArrayList<>(),
+                new ArrayList<>(),
                 new ArrayList<>());
         if (payload.length > MAX_DECODED_PAYLOAD_BYTES) {
             return writeset.indexEntries(payload, reader);
@@ -79,6 +83,7 @@ public record Writeset(
         var encodedAccesses = new EncodedAccesses.Builder();
         ImmutableIntArray.Builder mutationOffsets = ImmutableIntArray.builder();
         ImmutableIntArray.Builder deltaOffsets = ImmutableIntArray.builder();
+        ImmutableIntArray.Builder annotationOffsets = ImmutableIntArray.builder();
         while (reader.hasRemaining()) {
             int offset = reader.skipBytes(0);
             readEntry(reader, payload);
@@ -89,6 +94,9 @@ public record Writeset(
             } else if (!deltas.isEmpty()) {
                 deltaOffsets.add(offset);
                 deltas.clear();
+            } else if (!annotations.isEmpty()) {
+                annotationOffsets.add(offset);
+                annotations.clear();
             }
         }
         return new Writeset(
@@ -96,14 +104,19 @@ public record Writeset(
                 transactionId,
                 tag,
                 encodedAccesses.build(payload),
-                Lists.transform(mutationOffsets.build().asList(), offset -> {
-                    var entryReader = new BinaryReader(payload, offset);
-                    return readMutation(Access.readFrom(entryReader), entryReader, payload);
-                }),
+                listMutations(payload, mutationOffsets.build()),
                 Lists.transform(deltaOffsets.build().asList(), offset -> {
                     var entryReader = new BinaryReader(payload, offset);
                     return readDelta(Access.readFrom(entryReader), entryReader);
-                }));
+                }),
+                listMutations(payload, annotationOffsets.build()));
+    }
+
+    private static List<Mutation> listMutations(byte[] payload, ImmutableIntArray offsets) {
+        return Lists.transform(offsets.asList(), offset -> {
+            var entryReader = new BinaryReader(payload, offset);
+            return readMutation(Access.readFrom(entryReader), entryReader, payload);
+        });
     }
 
     /**
@@ -133,21 +146,25 @@ public record Writeset(
     /** Adds the mutations to {@code write}, which takes long. Returns a writeset whose commit only applies {@code write}. */
     public Writeset prepareMutations(PreparedWrite write) {
         return new Writeset(
-                lastSeenSeqno, transactionId, tag, accesses, new PreparedMutations(mutations, write), deltas);
+                lastSeenSeqno, transactionId, tag, accesses, new PreparedMutations(mutations, write), deltas, annotations);
     }
 
     /** A {@code trailer} is empty, or holds a later {@link #lastSeenSeqno}. */
     public Writeset withTrailer(byte[] trailer) {
         return trailer.length == 0
                 ? this
-                : new Writeset(Longs.fromByteArray(trailer), transactionId, tag, accesses, mutations, deltas);
+                : new Writeset(Longs.fromByteArray(trailer), transactionId, tag, accesses, mutations, deltas, annotations);
     }
 
     private void readEntry(BinaryReader reader, byte[] payload) {
         Access access = Access.readFrom(reader);
         accesses.add(access);
         switch (access.kind()) {
-            case WRITE, UNCERTIFIED_WRITE -> mutations.add(readMutation(access, reader, payload));
+            case WRITE, UNCERTIFIED_WRITE -> {
+                boolean isAnnotation = access.kind() == AccessKind.UNCERTIFIED_WRITE
+                        && Keys.getKeyspaceId(access.key()) == Keys.ANNOTATION_KEYSPACE_ID;
+                (isAnnotation ? annotations : mutations).add(readMutation(access, reader, payload));
+            }
             case DELTA -> deltas.add(readDelta(access, reader));
             case READ, REFERENCE, SHARED, EXCLUSIVE -> {}
             case SNAPSHOT_READ -> throw new IllegalArgumentException("A writeset contains a SNAPSHOT_READ");

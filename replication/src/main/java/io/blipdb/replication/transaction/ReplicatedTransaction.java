@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import io.blipdb.group.VersionRange;
+import io.blipdb.replication.Annotation;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
@@ -369,6 +371,19 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void delete(byte[] key) {
         getData().writeKey(key, null, ColumnMask.ALL);
+    }
+
+    @Override
+    public boolean hasInserted(byte[] key) {
+        Write write = getData().getTable().findWrite(key, getWriteCount());
+        return write != null && write.value() != null && (write.access().columnMask() & ColumnMask.EXISTENCE) != 0;
+    }
+
+    @Override
+    public void addAnnotation(byte[] key, byte[] value) {
+        if (snapshot.getCurrent().getClusterVersion() >= VersionRange.VERSION_4) {
+            putUncertified(Annotation.encodeKey(getWriteCount()), new Annotation(key, value).encodeValue());
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.blipdb.sql.changestream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.Annotation;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Logs the net change of each row of one commit: deletions, then updates, then insertions. In that order a replica
  * meets no duplicate key, provided that a row whose unique value passes to another row is deleted and inserted again.
+ * Each transient row, which the transaction both inserted and deleted, is inserted and deleted before the updates.
  */
 final class TransactionEncoder {
     private static final int MAX_ROWS_EVENT_BYTES = 8192;
@@ -38,6 +40,15 @@ final class TransactionEncoder {
         }
     }
 
+    /** A failure of this node's store, which the other nodes do not share. */
+    static final class StoreReadException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        StoreReadException(Throwable cause) {
+            super("Cannot read a row for the binary log", cause);
+        }
+    }
+
     private final CommittedWrites writes;
     private final LogSchema schema;
     private final EventBuffer buffer;
@@ -47,6 +58,7 @@ final class TransactionEncoder {
     private final BitSet updateIndexes = new BitSet();
     private final BitSet insertIndexes = new BitSet();
     private final List<byte[]> retainedValues = new ArrayList<>();
+    private final Set<RowKey> transientUniqueKeys = new HashSet<>();
     private long updatedBytes;
     private @Nullable Set<RowKey> writtenUniqueKeys;
     private @Nullable TableFormat openTable;
@@ -70,17 +82,30 @@ final class TransactionEncoder {
 
     /** Returns false, and writes nothing, if no row has changed. */
     boolean writeTransaction() {
+        for (Annotation row : writes.getAnnotations()) {
+            TableFormat table = findTable(row.key());
+            if (table != null) {
+                transientUniqueKeys.addAll(listUniqueKeys(table, row.key(), row.value()));
+            }
+        }
         for (int index = 0; index < writes.getCount(); index++) {
             TableFormat table = findTable(index);
             if (table != null) {
                 classifyWrite(index, table);
             }
         }
+        for (Annotation row : writes.getAnnotations()) {
+            TableFormat table = findTable(row.key());
+            if (table != null) {
+                writeChange(table, RowChange.INSERT, null, row.value());
+                writeChange(table, RowChange.DELETE, row.value(), null);
+            }
+        }
         int updateCount = 0;
         for (int index = updateIndexes.nextSetBit(0); index >= 0; index = updateIndexes.nextSetBit(index + 1)) {
             byte[] previous = updateCount < retainedValues.size()
                     ? retainedValues.get(updateCount++)
-                    : writes.readPreviousValue(index);
+                    : readPreviousValue(index);
             writeChange(index, RowChange.UPDATE, previous, writes.getValue(index));
         }
         for (int index = insertIndexes.nextSetBit(0); index >= 0; index = insertIndexes.nextSetBit(index + 1)) {
@@ -96,15 +121,19 @@ final class TransactionEncoder {
 
     /** Writes a deletion at once, and notes the other changes. */
     private void classifyWrite(int index, TableFormat table) {
-        byte[] previous = writes.readPreviousValue(index);
+        byte[] previous = readPreviousValue(index);
         byte[] value = writes.getValue(index);
-        if (Arrays.equals(previous, value)) {
+        boolean yieldsToTransientRow = previous != null
+                && !transientUniqueKeys.isEmpty()
+                && listUniqueKeys(table, writes.getKey(index), previous).stream()
+                        .anyMatch(transientUniqueKeys::contains);
+        if (Arrays.equals(previous, value) && !yieldsToTransientRow) {
             return;
         }
         // MariaDB changes a sequence only by inserting its row.
         if (previous == null || (value != null && table.isSequence())) {
             insertIndexes.set(index);
-        } else if (value == null || passesUniqueValue(table.getTable().getLayout(), index, previous, value)) {
+        } else if (value == null || yieldsToTransientRow || passesUniqueValue(table.getTable().getLayout(), index, previous, value)) {
             writeChange(index, RowChange.DELETE, previous, null);
             insertIndexes.set(index, value != null);
         } else {
@@ -114,6 +143,28 @@ final class TransactionEncoder {
                 retainedValues.add(previous);
             }
         }
+    }
+
+    private byte @Nullable [] readPreviousValue(int index) {
+        try {
+            return writes.readPreviousValue(index);
+        } catch (RuntimeException failure) {
+            throw new StoreReadException(failure);
+        }
+    }
+
+    /** Returns the primary {@code key} of a row, and its entries in unique indexes. */
+    private static List<RowKey> listUniqueKeys(TableFormat table, byte[] key, byte[] value) {
+        TableLayout layout = table.getTable().getLayout();
+        @Nullable Object[] row = layout.decodeRow(value);
+        List<RowKey> keys = new ArrayList<>(List.of(new RowKey(key)));
+        for (IndexLayout secondary : layout.getSecondaryLayouts()) {
+            IndexEntry entry = secondary.encodeEntry(row, key);
+            if (entry.isUnique()) {
+                keys.add(new RowKey(entry.key()));
+            }
+        }
+        return keys;
     }
 
     private boolean passesUniqueValue(TableLayout layout, int index, byte[] previous, byte[] value) {
@@ -144,9 +195,12 @@ final class TransactionEncoder {
         return writtenUniqueKeys;
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private void writeChange(int index, RowChange change, byte @Nullable [] previous, byte @Nullable [] value) {
-        TableFormat table = requireNonNull(findTable(index));
+        writeChange(requireNonNull(findTable(index)), change, previous, value);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void writeChange(TableFormat table, RowChange change, byte @Nullable [] previous, byte @Nullable [] value) {
         if (table != openTable || change != openChange || events.getRowsSizeBytes() >= MAX_ROWS_EVENT_BYTES) {
             if (openTable == null) {
                 events.beginTransaction(transactionNumber);
@@ -174,6 +228,10 @@ final class TransactionEncoder {
     }
 
     private @Nullable TableFormat findTable(int index) {
-        return schema.findFormat(Keys.getKeyspaceId(writes.getKey(index)));
+        return findTable(writes.getKey(index));
+    }
+
+    private @Nullable TableFormat findTable(byte[] key) {
+        return schema.findFormat(Keys.getKeyspaceId(key));
     }
 }

@@ -192,6 +192,16 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public boolean hasInserted(byte[] key) {
+        return !isTemporary(key) && replicated.hasInserted(key);
+    }
+
+    @Override
+    public void addAnnotation(byte[] key, byte[] value) {
+        replicated.addAnnotation(key, value);
+    }
+
+    @Override
     public void deleteRangeUncertified(byte[] from, byte[] to) {
         replicated.deleteRangeUncertified(from, to);
     }

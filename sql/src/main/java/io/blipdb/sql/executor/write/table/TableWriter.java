@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
@@ -152,6 +153,9 @@ public final class TableWriter {
 
     void deleteRow(StoredRow row, WriteContext context, CascadePath path) {
         Transaction transaction = context.getTransaction();
+        if (transaction.hasInserted(row.key())) {
+            logTransientRow(row, transaction);
+        }
         transaction.delete(row.key());
         notifyListener(row.values(), null, context);
         // As in InnoDB, the secondary entries still exist, so a row that refers to itself restricts its deletion.
@@ -160,6 +164,15 @@ public final class TableWriter {
         }
         for (SecondaryIndex index : secondaryIndexes) {
             deleteEntry(index.layout().encodeEntry(row.values(), row.key()), transaction);
+        }
+    }
+
+    /** The writeset has no trace of a row that its transaction inserts and deletes, but an outbox relies on the log. */
+    private void logTransientRow(StoredRow row, Transaction transaction) {
+        byte[] switchKey = CatalogKeys.encodeGlobalVariableKey(CatalogKeys.LOG_IDENTITY_VARIABLE);
+        transaction.requireUnchanged(switchKey);
+        if (transaction.getUncertified(switchKey) != null) {
+            transaction.addAnnotation(row.key(), layout.encodeRow(row.values()));
         }
     }
 
