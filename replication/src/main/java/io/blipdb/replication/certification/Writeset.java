@@ -146,14 +146,21 @@ public record Writeset(
     /** Adds the mutations to {@code write}, which takes long. Returns a writeset whose commit only applies {@code write}. */
     public Writeset prepareMutations(PreparedWrite write) {
         return new Writeset(
-                lastSeenSeqno, transactionId, tag, accesses, new PreparedMutations(mutations, write), deltas, annotations);
+                lastSeenSeqno,
+                transactionId,
+                tag,
+                accesses,
+                new PreparedMutations(mutations, write),
+                deltas,
+                annotations);
     }
 
     /** A {@code trailer} is empty, or holds a later {@link #lastSeenSeqno}. */
     public Writeset withTrailer(byte[] trailer) {
         return trailer.length == 0
                 ? this
-                : new Writeset(Longs.fromByteArray(trailer), transactionId, tag, accesses, mutations, deltas, annotations);
+                : new Writeset(
+                        Longs.fromByteArray(trailer), transactionId, tag, accesses, mutations, deltas, annotations);
     }
 
     private void readEntry(BinaryReader reader, byte[] payload) {

@@ -22,7 +22,7 @@ public final class CatalogKeys {
     /** The keyspace of the settings and position of replication from an external source. */
     public static final int FOLLOWER_KEYSPACE_ID = 8;
 
-    /** The keyspace of what only the binary log reads: its clock, and the latest schema statement. */
+    /** The keyspace of what only the binary log reads: its clock and version, and the latest schema statement. */
     public static final int BINARY_LOG_KEYSPACE_ID = 11;
 
     /** The global variable that is stored exactly while the binary log is on, and written only for a new log. */
@@ -64,6 +64,11 @@ public final class CatalogKeys {
 
     public static byte[] encodeLogClockKey() {
         return Bytes.concat(Keys.getKeyspaceStart(BINARY_LOG_KEYSPACE_ID), new byte[] {'c'});
+    }
+
+    /** Returns the key that exists once events tell replicas the server's version and defaults. */
+    public static byte[] encodeLogVersionKey() {
+        return Bytes.concat(Keys.getKeyspaceStart(BINARY_LOG_KEYSPACE_ID), new byte[] {'v'});
     }
 
     public static byte[] encodeLoggedStatementKey() {

@@ -14,6 +14,7 @@ import io.blipdb.sql.executor.SessionMetadata.LogStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -60,7 +61,7 @@ public final class BinaryLog implements AutoCloseable {
         } else if (editor.getOriginalCatalog().getChangingTables().stream()
                 .map(table -> table.getPendingChange())
                 .allMatch(change -> change == null || change.isMigration())) {
-            LogClock.startLog(editor, manager.getClusterId());
+            LogClock.startLog(editor, manager);
         } else {
             throw SqlException.unsupported("starting the binary log while an ALTER TABLE is in progress");
         }
@@ -87,8 +88,7 @@ public final class BinaryLog implements AutoCloseable {
     public Map<String, Long> awaitFileSizes(Consumer<Duration> sleeper) {
         Map<String, Long> sizes = new LinkedHashMap<>();
         if (awaitLatest(sleeper) instanceof Snapshot(OpenLog log, LogPosition _)) {
-            log.getFiles()
-                    .listFiles()
+            listFiles(log)
                     .forEach(file -> sizes.put(log.getIdentity().formatFileName(file.getNumber()), file.endOffset()));
         }
         return sizes;
@@ -103,16 +103,19 @@ public final class BinaryLog implements AutoCloseable {
                         "gtid_executed",
                         log.getIdentity().formatGtidSet(log.getPublishedEnd().transactionNumber()),
                         "gtid_purged",
-                        log.getIdentity()
-                                .formatGtidSet(
-                                        log.getFiles().getFirstFile().start().transactionNumber()));
+                        log.getIdentity().formatGtidSet(getFirstPosition(log).transactionNumber()));
     }
 
     public Map<String, String> listStatusVariables() {
         OpenLog log = writer.findLog();
         return Map.of(
                 "blipdb_binlog_size_bytes",
-                Long.toString(log == null ? 0 : log.getFiles().getSizeBytes()),
+                Long.toString(
+                        log == null
+                                ? 0
+                                : listFiles(log).stream()
+                                        .mapToLong(LogFile::getSizeBytes)
+                                        .sum()),
                 "blipdb_binlog_consumers",
                 Integer.toString(MAX_CONSUMER_COUNT - consumerPermits.availablePermits()));
     }
@@ -151,6 +154,16 @@ public final class BinaryLog implements AutoCloseable {
         if (log.findFailure() != null) {
             throw createReadError(log.findFailure() + ", so the binary log has ended. Turn log_bin off and on");
         }
+    }
+
+    private static LogPosition getFirstPosition(OpenLog log) {
+        List<LogFile> files = listFiles(log);
+        return files.isEmpty() ? log.getPublishedEnd() : files.getFirst().start();
+    }
+
+    private static List<LogFile> listFiles(OpenLog log) {
+        LogFiles files = log.findFiles();
+        return files == null ? List.of() : files.listFiles();
     }
 
     private static LogStatus describePosition(LogIdentity identity, LogPosition position) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.changestream;
 
 import com.google.common.primitives.Longs;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
@@ -41,9 +42,9 @@ final class LogClock implements AutoCloseable {
     }
 
     /** Starts a new log with the commit of {@code editor}. */
-    static void startLog(CatalogEditor editor, long clusterId) {
-        LogSettings.describeLog(LogIdentity.generate(clusterId)).forEach(editor::setGlobalVariable);
-        writeTime(editor.getTransaction());
+    static void startLog(CatalogEditor editor, TransactionManager manager) {
+        LogSettings.describeLog(LogIdentity.generate(manager.getClusterId())).forEach(editor::setGlobalVariable);
+        writeTime(editor.getTransaction(), manager);
     }
 
     @Override
@@ -69,7 +70,7 @@ final class LogClock implements AutoCloseable {
                     byte[] stored = transaction.getUncertified(CatalogKeys.encodeLogClockKey());
                     if (stored == null
                             || Longs.fromByteArray(stored) != Instant.now().getEpochSecond()) {
-                        writeTime(transaction);
+                        writeTime(transaction, manager);
                     }
                     return true;
                 });
@@ -85,13 +86,18 @@ final class LogClock implements AutoCloseable {
     private void replaceLog(LogIdentity oldIdentity) {
         catalogs.executeEdit(editor -> {
             if (oldIdentity.equals(new LogSettings(editor.getOriginalCatalog().getGlobalVariables()).findIdentity())) {
-                startLog(editor, manager.getClusterId());
+                startLog(editor, manager);
             }
             return true;
         });
     }
 
-    private static void writeTime(Transaction transaction) {
+    /** The version is a commit too, so that the events of all nodes change at the same seqno. */
+    private static void writeTime(Transaction transaction, TransactionManager manager) {
+        byte[] versionKey = CatalogKeys.encodeLogVersionKey();
+        if (manager.getClusterVersion() >= VersionRange.VERSION_4 && transaction.getUncertified(versionKey) == null) {
+            transaction.putUncertified(versionKey, new byte[] {VersionRange.VERSION_4});
+        }
         transaction.putUncertified(
                 CatalogKeys.encodeLogClockKey(), Longs.toByteArray(Instant.now().getEpochSecond()));
     }

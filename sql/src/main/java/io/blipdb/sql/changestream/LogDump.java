@@ -14,6 +14,7 @@ import io.blipdb.sql.error.SqlException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ final class LogDump {
 
     private final LogWriter writer;
     private final OpenLog log;
+    private final LogFiles files;
     private final LogIdentity identity;
     private final TransactionManager manager;
     private final DumpRequest request;
@@ -45,6 +47,7 @@ final class LogDump {
         this.accessCheck = accessCheck;
         this.writer = writer;
         this.log = log;
+        this.files = Optional.ofNullable(log.findFiles()).orElseThrow(LogDump::createDiscardedError);
         this.identity = log.getIdentity();
         this.manager = manager;
         this.request = request;
@@ -78,7 +81,7 @@ final class LogDump {
 
     private LogFile findFile(DumpRequest.AtPosition position) {
         String name = position.fileName().isEmpty() ? identity.formatFileName(1) : position.fileName();
-        LogFile file = log.getFiles().listFiles().stream()
+        LogFile file = files.listFiles().stream()
                 .filter(candidate -> getName(candidate).equals(name))
                 .findFirst()
                 .orElseThrow(() -> createMissingError(name));
@@ -99,7 +102,7 @@ final class LogDump {
         }
         Range<Long> firstRange = skippedNumbers.rangeContaining(1L);
         long lackingNumber = firstRange == null ? 1 : firstRange.upperEndpoint();
-        return log.getFiles().listFiles().reversed().stream()
+        return files.listFiles().reversed().stream()
                 .filter(file -> file.start().transactionNumber() < lackingNumber)
                 .findFirst()
                 .orElseThrow(() -> lackingNumber == 1
@@ -120,11 +123,12 @@ final class LogDump {
             }
             while (true) {
                 CompletableFuture<Boolean> nextChange = writer.getNextChange();
-                checkServable();
-                boolean isComplete = log.getFiles().getLastFile().getNumber() > number;
-                LogFile current = log.getFiles().findFile(number);
+                boolean isComplete = files.getLastFile().getNumber() > number;
+                LogFile current = files.findFile(number);
                 // A purged file is complete, and stays readable while it is open.
                 long endOffset = current == null ? reader.getEndOffset() : current.endOffset();
+                // A discarded file is truncated, so its size counts only if it was read before this check.
+                checkServable();
                 while (reader.getOffset() < endOffset) {
                     sendStoredEvent(reader, number, endOffset);
                 }
@@ -183,7 +187,15 @@ final class LogDump {
         if (writer.findLog() != log) {
             throw createReadError("The binary log was turned off, or this node has received a full copy");
         }
+        if (log.findFiles() != files) {
+            throw createDiscardedError();
+        }
         BinaryLog.checkIntact(log);
+    }
+
+    private static SqlException createDiscardedError() {
+        return createReadError("This node has discarded its copy of the binary log, because its disk is short of space"
+                + " or has failed. " + OTHER_NODE_ADVICE);
     }
 
     private void sendArtificialEvent(Consumer<EventWriter> encoder) {
@@ -194,7 +206,7 @@ final class LogDump {
     }
 
     private LogFile getFile(int number) {
-        LogFile file = log.getFiles().findFile(number);
+        LogFile file = files.findFile(number);
         if (file == null) {
             throw createMissingError(identity.formatFileName(number));
         }
@@ -202,7 +214,7 @@ final class LogDump {
     }
 
     private SqlException createMissingError(String description) {
-        LogFile first = log.getFiles().getFirstFile();
+        LogFile first = files.getFirstFile();
         return createReadError("This node lacks %s; its binary log starts at position %d of %s, after %s. %s"
                 .formatted(
                         description,

@@ -1,6 +1,7 @@
 package io.blipdb.sql.changestream;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.ImmutableList;
@@ -29,6 +30,13 @@ final class LogFiles implements Closeable {
     private static final int VOLUME_BYTES_PER_MIN_FREE_BYTE = 10;
 
     private static final int VOLUME_BYTES_PER_DEFAULT_LOG_BYTE = 20;
+
+    /** The log stays out of the margin that the store and the group's log have on the volume. */
+    private static final int VOLUME_BYTES_PER_RESERVED_BYTE = 16;
+
+    private static final long MIN_RESERVED_BYTES = 32L << 20;
+    private static final long MAX_RESERVED_BYTES = 2L << 30;
+
     /** A write goes through a direct buffer of its size, which the thread keeps. */
     private static final int MAX_WRITE_BYTES = 1 << 20;
 
@@ -40,7 +48,7 @@ final class LogFiles implements Closeable {
 
     private final Object syncLock = new Object();
     private @Nullable FileChannel syncedChannel;
-    private @Nullable IOException syncFailure;
+    private volatile @Nullable IOException syncFailure;
 
     /** Keeps the files that lead to {@code end} without a gap, up to there, and deletes all others. */
     LogFiles(Path directory, LogIdentity identity, LogPosition end, long fileEpochSecond) throws IOException {
@@ -69,19 +77,25 @@ final class LogFiles implements Closeable {
                 Files.delete(file.path());
             }
         }
-        if (files.isEmpty()) {
-            createFile(end, fileEpochSecond);
-        } else {
-            long sizeBytes = files.getLast().getSizeBytes();
-            channels.add(FileChannel.open(files.getLast().path(), WRITE)
-                    .truncate(sizeBytes)
-                    .position(sizeBytes));
+        try {
+            if (files.isEmpty()) {
+                createFile(end, fileEpochSecond);
+            } else {
+                long sizeBytes = files.getLast().getSizeBytes();
+                channels.add(FileChannel.open(files.getLast().path(), WRITE));
+                channels.getLast().truncate(sizeBytes).position(sizeBytes);
+            }
+        } catch (IOException failure) {
+            closeChannels();
+            throw failure;
         }
     }
 
     static void deleteAllFiles(Path directory) throws IOException {
         if (Files.isDirectory(directory)) {
             for (Path path : MoreFiles.listFiles(directory)) {
+                // A consumer that has the file open would keep its space.
+                FileChannel.open(path, WRITE, TRUNCATE_EXISTING).close();
                 Files.delete(path);
             }
         }
@@ -102,7 +116,9 @@ final class LogFiles implements Closeable {
     }
 
     void appendBytes(ByteBuffer bytes) throws IOException {
+        checkSynced();
         for (int offset = 0; offset < bytes.limit(); ) {
+            reserveSpace();
             offset += channels.getLast().write(bytes.slice(offset, Math.min(MAX_WRITE_BYTES, bytes.limit() - offset)));
         }
     }
@@ -143,9 +159,7 @@ final class LogFiles implements Closeable {
             } catch (IOException failure) {
                 syncFailure = failure;
             }
-            if (syncFailure != null) {
-                throw new IOException("Cannot sync the binary log in " + directory, syncFailure);
-            }
+            checkSynced();
         }
     }
 
@@ -165,7 +179,7 @@ final class LogFiles implements Closeable {
                 return;
             }
             synchronized (this) {
-                files.removeFirst();
+                files.remove(oldest);
             }
             Files.deleteIfExists(oldest.path());
         }
@@ -175,9 +189,40 @@ final class LogFiles implements Closeable {
     @Override
     public void close() throws IOException {
         synchronized (syncLock) {
-            syncFiles();
+            try {
+                syncFiles();
+            } finally {
+                closeChannels();
+            }
+        }
+    }
+
+    /** Closes the files without a sync. */
+    void closeChannels() throws IOException {
+        synchronized (syncLock) {
             while (!channels.isEmpty()) {
                 channels.removeFirst().close();
+            }
+        }
+    }
+
+    private void checkSynced() throws IOException {
+        if (syncFailure != null) {
+            throw new IOException("Cannot sync the binary log in " + directory, syncFailure);
+        }
+    }
+
+    /** Purges old files if the next write would use the volume's reserve, and throws if that is not enough. */
+    private void reserveSpace() throws IOException {
+        long reservedBytes = Math.clamp(
+                directory.toFile().getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE,
+                MIN_RESERVED_BYTES,
+                MAX_RESERVED_BYTES);
+        if (directory.toFile().getUsableSpace() < reservedBytes + MAX_WRITE_BYTES) {
+            purgeFiles(Long.MAX_VALUE, Duration.ZERO);
+            long usableBytes = directory.toFile().getUsableSpace();
+            if (usableBytes < reservedBytes + MAX_WRITE_BYTES) {
+                throw new IOException("only " + (usableBytes >> 20) + " MiB of disk space are free");
             }
         }
     }

@@ -7,7 +7,6 @@ import io.blipdb.replication.CommittedWrites;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -42,26 +41,22 @@ public final class LogWriter implements ChangeSink, Closeable {
 
     @Override
     public void startOutput(long seqno, Contents contents, byte[] state) {
-        try {
-            close();
-            var opened = new OpenLog(directory, seqno, contents, state);
-            log = opened;
-            maintenance = Executors.newSingleThreadScheduledExecutor(
-                    Thread.ofPlatform().daemon().name("binlog-files").factory());
-            var _ = maintenance.scheduleWithFixedDelay(
-                    () -> maintainFiles(opened), SYNC_INTERVAL_MILLIS, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (IOException failure) {
-            throw new UncheckedIOException("Cannot open the binary log in " + directory, failure);
-        }
+        close();
+        var opened = new OpenLog(directory, seqno, contents, state);
+        log = opened;
+        maintenance = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("binlog-files").factory());
+        var _ = maintenance.scheduleWithFixedDelay(
+                () -> maintainFiles(opened), SYNC_INTERVAL_MILLIS, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void deleteOutput() {
+        close();
         try {
-            close();
             LogFiles.deleteAllFiles(directory);
         } catch (IOException failure) {
-            throw new UncheckedIOException("Cannot delete the binary log in " + directory, failure);
+            LOGGER.warn("Cannot delete the binary log in {}: {}", directory, failure.toString());
         }
     }
 
@@ -72,11 +67,7 @@ public final class LogWriter implements ChangeSink, Closeable {
 
     @Override
     public void addCommit(CommittedWrites writes) {
-        try {
-            requireNonNull(log).addCommit(writes);
-        } catch (IOException failure) {
-            throw new UncheckedIOException("Cannot write the binary log in " + directory, failure);
-        }
+        requireNonNull(log).addCommit(writes);
     }
 
     @Override
@@ -93,17 +84,13 @@ public final class LogWriter implements ChangeSink, Closeable {
         OpenLog current = requireNonNull(log);
         byte[] state = current.encodeState();
         return () -> {
-            try {
-                current.getFiles().syncFiles();
-                return state;
-            } catch (IOException failure) {
-                throw new UncheckedIOException(failure);
-            }
+            current.syncFiles();
+            return state;
         };
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         OpenLog current = log;
         log = null;
         signalChange();
@@ -132,16 +119,16 @@ public final class LogWriter implements ChangeSink, Closeable {
         change.complete(true);
     }
 
-    /** A failed sync fails the next flush too, which stops the node. */
     private static void maintainFiles(OpenLog log) {
+        LogFiles files = log.findFiles();
         try {
-            log.getFiles()
-                    .purgeFiles(
-                            log.getSettings().getMaxSizeBytes(),
-                            log.getSettings().getMaxAge());
-            log.getFiles().syncFiles();
+            if (files != null) {
+                files.purgeFiles(
+                        log.getSettings().getMaxSizeBytes(), log.getSettings().getMaxAge());
+            }
         } catch (IOException failure) {
-            LOGGER.warn("Cannot purge or sync the binary log: {}", failure.toString());
+            LOGGER.warn("Cannot purge the binary log: {}", failure.toString());
         }
+        log.syncFiles();
     }
 }

@@ -14,8 +14,6 @@ import io.blipdb.sql.changestream.format.EventWriter;
 import io.blipdb.sql.changestream.format.LogIdentity;
 import io.blipdb.sql.error.RedactedFailure;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +36,7 @@ final class OpenLog implements Closeable {
     private final EventBuffer buffer = new EventBuffer();
     private final LogIdentity identity;
     private final EventWriter events;
-    private final LogFiles files;
+    private final LogCopy files;
     private final PositionHistory history;
     private long epochSecond;
     private long fileEpochSecond;
@@ -48,7 +46,7 @@ final class OpenLog implements Closeable {
     private volatile long publishedSeqno;
     private volatile @Nullable String failure;
 
-    OpenLog(Path directory, long seqno, ChangeSink.Contents contents, byte[] encodedState) throws IOException {
+    OpenLog(Path directory, long seqno, ChangeSink.Contents contents, byte[] encodedState) {
         contents.readKeyspace(Keys.CATALOG_KEYSPACE_ID, schema::applyRecord);
         identity = requireNonNull(schema.getSettings().findIdentity());
         maxFileBytes = schema.getSettings().getMaxFileBytes();
@@ -60,7 +58,7 @@ final class OpenLog implements Closeable {
         end = state.end();
         fileEpochSecond = state.fileEpochSecond();
         failure = state.failure();
-        files = new LogFiles(directory, identity, end, fileEpochSecond);
+        files = new LogCopy(directory, identity, end, fileEpochSecond);
         history = new PositionHistory(seqno, end);
         buffer.restartAt(end.offset());
         publishedEnd = end;
@@ -75,8 +73,14 @@ final class OpenLog implements Closeable {
         return schema.getSettings();
     }
 
-    LogFiles getFiles() {
-        return files;
+    /** Returns null while this node has lost its copy. */
+    @Nullable
+    LogFiles findFiles() {
+        return files.findFiles();
+    }
+
+    void syncFiles() {
+        files.syncFiles();
     }
 
     PositionHistory getHistory() {
@@ -101,7 +105,7 @@ final class OpenLog implements Closeable {
         return schema.hasRows(keyspaceId);
     }
 
-    void addCommit(CommittedWrites writes) throws IOException {
+    void addCommit(CommittedWrites writes) {
         if (failure != null) {
             return;
         }
@@ -115,27 +119,32 @@ final class OpenLog implements Closeable {
                 history.addPosition(writes.getSeqno(), end);
                 drainFullBuffer();
             }
-        } catch (TransactionEncoder.EncodingException unencodable) {
+        } catch (TransactionEncoder.StoreReadException localFailure) {
+            throw localFailure;
+        } catch (RuntimeException unencodable) {
+            // It depends on the data alone, so it would stop every node, and again after each restart.
             LOGGER.error("The binary log ends before seqno {}", writes.getSeqno(), new RedactedFailure(unencodable));
-            failure = unencodable.getMessage();
+            failure = unencodable instanceof TransactionEncoder.EncodingException
+                    ? unencodable.getMessage()
+                    : "The commit at seqno " + writes.getSeqno() + " cannot be encoded";
         }
     }
 
     void publishEvents(long seqno) {
         drainBuffer();
-        files.setEndOffset(end.offset());
+        files.publishEnd(end, fileEpochSecond);
         publishedEnd = end;
         publishedSeqno = seqno;
     }
 
-    /** The state is durable after the next {@link LogFiles#syncFiles}. */
+    /** The state is durable after the next {@link #syncFiles}. */
     byte[] encodeState() {
         drainBuffer();
         return CatalogCodec.encodeRecord(new State(end, fileEpochSecond, failure));
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         files.close();
     }
 
@@ -173,16 +182,17 @@ final class OpenLog implements Closeable {
         if (value != null && Arrays.equals(key, CatalogKeys.encodeLogClockKey())) {
             epochSecond = Longs.fromByteArray(value);
             events.setEpochSecond(epochSecond);
+        } else if (Arrays.equals(key, CatalogKeys.encodeLogVersionKey())) {
+            events.enableServerDescription();
         }
     }
 
-    private void rotateFile() throws IOException {
+    private void rotateFile() {
         end = new LogPosition(end.fileNumber() + 1, EventWriter.FILE_HEADER_BYTES, end.transactionNumber());
         events.writeRotation(end.fileNumber());
         drainBuffer();
-        files.setEndOffset(buffer.getPosition());
         fileEpochSecond = epochSecond;
-        files.createFile(end, fileEpochSecond);
+        files.rotateFile(buffer.getPosition(), end, fileEpochSecond);
         buffer.restartAt(end.offset());
     }
 
@@ -193,11 +203,7 @@ final class OpenLog implements Closeable {
     }
 
     private void drainBuffer() {
-        try {
-            files.appendBytes(buffer.getContents());
-        } catch (IOException writeFailure) {
-            throw new UncheckedIOException("Cannot write the binary log", writeFailure);
-        }
+        files.appendBytes(buffer.getContents());
         buffer.restartAt(buffer.getPosition());
     }
 }

@@ -103,9 +103,8 @@ final class TransactionEncoder {
         }
         int updateCount = 0;
         for (int index = updateIndexes.nextSetBit(0); index >= 0; index = updateIndexes.nextSetBit(index + 1)) {
-            byte[] previous = updateCount < retainedValues.size()
-                    ? retainedValues.get(updateCount++)
-                    : readPreviousValue(index);
+            byte[] previous =
+                    updateCount < retainedValues.size() ? retainedValues.get(updateCount++) : readPreviousValue(index);
             writeChange(index, RowChange.UPDATE, previous, writes.getValue(index));
         }
         for (int index = insertIndexes.nextSetBit(0); index >= 0; index = insertIndexes.nextSetBit(index + 1)) {
@@ -133,7 +132,9 @@ final class TransactionEncoder {
         // MariaDB changes a sequence only by inserting its row.
         if (previous == null || (value != null && table.isSequence())) {
             insertIndexes.set(index);
-        } else if (value == null || yieldsToTransientRow || passesUniqueValue(table.getTable().getLayout(), index, previous, value)) {
+        } else if (value == null
+                || yieldsToTransientRow
+                || passesUniqueValue(table.getTable().getLayout(), index, previous, value)) {
             writeChange(index, RowChange.DELETE, previous, null);
             insertIndexes.set(index, value != null);
         } else {

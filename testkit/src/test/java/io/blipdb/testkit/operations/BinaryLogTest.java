@@ -112,6 +112,40 @@ class BinaryLogTest {
 
     @ParameterizedTest
     @EnumSource
+    void rowsThatOneTransactionInsertsAndDeletesAreLogged(Product product) throws Exception {
+        SourceServer replica = startReplica(product, false);
+        executeScript("""
+                USE shop; CREATE TABLE outbox (id INT PRIMARY KEY, event VARCHAR(20) UNIQUE);
+                INSERT INTO outbox VALUES (1, 'kept'), (2, 'shared'), (3, 'replaced');
+                BEGIN; INSERT INTO outbox VALUES (10, 'sold'); DELETE FROM outbox WHERE id = 10;
+                INSERT INTO outbox VALUES (10, 'draft'); UPDATE outbox SET event = 'paid' WHERE id = 10;
+                DELETE FROM outbox WHERE id = 10;
+                SAVEPOINT s; INSERT INTO outbox VALUES (11, 'undone'); DELETE FROM outbox WHERE id = 11; ROLLBACK TO s;
+                UPDATE outbox SET event = 'aside' WHERE id = 2; INSERT INTO outbox VALUES (12, 'shared');
+                DELETE FROM outbox WHERE id = 12; UPDATE outbox SET event = 'shared' WHERE id = 2;
+                DELETE FROM outbox WHERE id = 3; INSERT INTO outbox VALUES (3, 'between'); DELETE FROM outbox WHERE id = 3;
+                INSERT INTO outbox VALUES (3, 'last'); COMMIT""");
+
+        assertSameRows(replica, "SELECT * FROM shop.outbox ORDER BY id");
+        assertThat(runBinlogProgram(0, node, readLogEnd(node).getFirst()))
+                .containsSubsequence("@2='sold'", "DELETE FROM", "@2='sold'", "@2='paid'", "@1=12", "@2='between'")
+                .doesNotContain("undone");
+    }
+
+    @Test
+    void mySqlReplicaKnowsTheColumnOrderAndDefaultCollationOfItsSource() throws Exception {
+        SourceServer replica = startReplica(Product.MYSQL, true);
+        executeScript("""
+                USE shop; CREATE TABLE guests (id INT PRIMARY KEY, name VARCHAR(10), KEY ((LOWER(name))));
+                ALTER TABLE guests ADD state VARCHAR(10); INSERT INTO guests VALUES (1, 'A', 'paid')""");
+        assertSameRows(replica, "SELECT * FROM shop.guests");
+
+        executeScript("USE shop; CREATE TABLE codes (code VARCHAR(10) PRIMARY KEY) DEFAULT CHARSET = utf8mb4");
+        assertSameRows(replica, "SELECT table_collation FROM information_schema.tables WHERE table_name = 'codes'");
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void definitionsCascadesAndExchangedUniqueValuesReachAReplica(Product product) throws Exception {
         SourceServer replica = startReplica(product, product == Product.MYSQL);
         executeScript("""

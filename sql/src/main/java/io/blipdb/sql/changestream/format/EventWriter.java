@@ -43,6 +43,7 @@ public final class EventWriter {
     private static final int CHARACTER_SETS_VARIABLE = 4;
     private static final int TIME_ZONE_VARIABLE = 5;
     private static final int MYSQL_MICROS_VARIABLE = 13;
+    private static final int UTF8MB4_COLLATION_VARIABLE = 18;
     private static final int MARIADB_MICROS_VARIABLE = 128;
     private static final int LOGICAL_CLOCK_TYPE = 2;
     private static final int CRC32_ALGORITHM = 1;
@@ -52,6 +53,8 @@ public final class EventWriter {
     private static final byte[] NO_BYTES = {};
     /** Fixed, because every release must write the same bytes. */
     private static final byte[] SERVER_VERSION = Arrays.copyOf("8.4.0-BlipDB".getBytes(UTF_8), 50);
+
+    private static final int SERVER_VERSION_NUMBER = 80400;
 
     /** The size of the fixed fields of each type of event, from type 1. */
     private static final byte[] POST_HEADER_SIZES = {
@@ -76,6 +79,7 @@ public final class EventWriter {
     private final LogIdentity identity;
     private final long serverId;
     private long epochSecond;
+    private boolean describesServer;
 
     public EventWriter(EventBuffer buffer, LogIdentity identity) {
         this.buffer = buffer;
@@ -86,6 +90,14 @@ public final class EventWriter {
     /** Sets the time of later events. */
     public void setEpochSecond(long newEpochSecond) {
         epochSecond = newEpochSecond;
+    }
+
+    /**
+     * Adds the server's version and its default collation to later events. Without them a MySQL replica assumes version
+     * 5.7, with another collation and other column positions. Below cluster version 4, not every node can write them.
+     */
+    public void enableServerDescription() {
+        describesServer = true;
     }
 
     /** The buffer must be at position 0. */
@@ -171,6 +183,10 @@ public final class EventWriter {
         // A replica ignores everything from the first variable that it does not know.
         variables.writeInteger(dialect == Dialect.MYSQL ? MYSQL_MICROS_VARIABLE : MARIADB_MICROS_VARIABLE, 1);
         variables.writeInteger(statement.epochMicros() % Temporals.MICROS_PER_SECOND, 3);
+        if (describesServer && dialect == Dialect.MYSQL) {
+            variables.writeInteger(UTF8MB4_COLLATION_VARIABLE, 1);
+            variables.writeInteger(Collation.UTF8MB4_0900_AI_CI.getId(), 2);
+        }
         writeGtid(transactionNumber, true);
         writeQuery(
                 statement.epochMicros() / Temporals.MICROS_PER_SECOND,
@@ -199,6 +215,11 @@ public final class EventWriter {
         buffer.writeInteger(LOGICAL_CLOCK_TYPE, 1);
         buffer.writeInteger(transactionNumber - 1, 8);
         buffer.writeInteger(transactionNumber, 8);
+        if (describesServer) {
+            buffer.writeInteger(epochSecond * Temporals.MICROS_PER_SECOND, 7); // The time of the commit.
+            buffer.writeCount(0); // The size of the transaction is not known yet.
+            buffer.writeInteger(SERVER_VERSION_NUMBER, 4);
+        }
         buffer.endEvent();
     }
 

@@ -1,0 +1,75 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static io.blipdb.testkit.operations.Operator.waitForLogMessage;
+import static io.blipdb.testkit.operations.Operator.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.fault.host.LoopVolume;
+import io.blipdb.testkit.fault.host.SystemCommands;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BinaryLogSpaceTest {
+    private static final int VOLUME_MEBIBYTES = 512;
+
+    @Test
+    void nodeWithoutRoomForADeletionDiscardsItsCopyAndResumesAtTheSamePosition(@TempDir Path directory)
+            throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        LocalCluster cluster = Operator.createCluster(directory, 2);
+        LocalNode small = cluster.getNode("node1");
+        LocalNode large = cluster.getNode("node2");
+        try (var _ = new LoopVolume(
+                        directory.resolve("node1.img"), small.getConfig().dataDirectory(), VOLUME_MEBIBYTES << 20);
+                cluster) {
+            cluster.start();
+            BookingWriter.createTable(small);
+            executeSql(small, "CREATE TABLE shop.documents (id INT PRIMARY KEY, body LONGBLOB)");
+            // The store compresses the rows, and their before-images exceed the volume.
+            for (int rowId = 0; rowId < VOLUME_MEBIBYTES; rowId++) {
+                executeSql(small, "INSERT INTO shop.documents VALUES (" + rowId + ", REPEAT('x', 1 << 20))");
+            }
+            executeSql(small, "SET GLOBAL log_bin = ON");
+            List<String> beforeDeletion = readLogEnd(small);
+
+            executeSql(small, "DELETE FROM shop.documents");
+
+            waitForLogMessage(small, "writes the binary log again");
+            assertThat(readEvents(1, small, beforeDeletion)).contains("This node lacks");
+            List<String> afterDeletion = readLogEnd(small);
+            assertThat(afterDeletion).isEqualTo(readLogEnd(large)).isNotEqualTo(beforeDeletion);
+            executeSql(large, "INSERT INTO shop.bookings VALUES (7)");
+            assertThat(readEvents(0, small, afterDeletion))
+                    .contains("@1=7")
+                    .isEqualTo(readEvents(0, large, afterDeletion));
+
+            cluster.kill();
+            cluster.start();
+            waitUntil(
+                    "the node has the others' position", () -> readLogEnd(small).equals(readLogEnd(large)));
+            assertThat(executeSql(small, "SELECT COUNT(*) FROM shop.documents")).containsExactly("0");
+        }
+    }
+
+    private static List<String> readLogEnd(LocalNode node) throws Exception {
+        return executeSql(node, "SHOW BINARY LOG STATUS");
+    }
+
+    private static String readEvents(int expectedExitCode, LocalNode node, List<String> start) throws Exception {
+        return Operator.runProcess(
+                expectedExitCode,
+                Operator.createClientCommand(
+                        Operator.HOME + "/build/tools/mysql/bin/mysqlbinlog",
+                        node,
+                        "--read-from-remote-server",
+                        "--verbose",
+                        "--start-position=" + start.get(1),
+                        start.getFirst()));
+    }
+}
