@@ -76,6 +76,16 @@ class AlterTableTest {
     }
 
     @Test
+    void invisibleIndexOfAForeignKeyIsStillReplacedByADeclaredOne() {
+        createParentAndChild("INT");
+
+        executeAll("ALTER TABLE child ALTER INDEX p INVISIBLE", "ALTER TABLE child ADD INDEX declared (p)");
+
+        assertThat(client.query("SELECT index_name FROM information_schema.statistics WHERE table_name = 'child'"))
+                .containsExactly("declared");
+    }
+
+    @Test
     void functionalIndexKeepsStoredValuesAndCanUseThem() {
         executeAll(
                 "CREATE TABLE t (created TIMESTAMP, day DATE AS (DATE(created)) STORED)",
@@ -155,6 +165,22 @@ class AlterTableTest {
                 .isEqualTo(1067);
         assertThat(client.getErrorNumber("ALTER TABLE u CONVERT TO CHARACTER SET latin1"))
                 .isEqualTo(1235);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DOUBLE  | 19.99      | BIT(8) | 20
+            BIT(8)  | 49         | TIME   | 49
+            BIT(32) | 20240102   | DATE   | 20240102
+            TIME    | ('0:20:12') | YEAR   | 2012
+            """)
+    void copyConvertsTheNumberOfAValue(String oldType, String value, String newType, String expectedNumber) {
+        executeAll(
+                "CREATE TABLE t (a " + oldType + ")",
+                "INSERT INTO t VALUES (" + value + ")",
+                "ALTER TABLE t MODIFY a " + newType);
+
+        assertThat(client.queryRow("SELECT a + 0 FROM t")).isEqualTo(expectedNumber);
     }
 
     private void createParentAndChild(String type) {

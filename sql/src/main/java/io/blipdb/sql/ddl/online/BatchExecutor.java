@@ -57,7 +57,7 @@ final class BatchExecutor {
                 }
                 plan.getValidator()
                         .validateRow(
-                                snapshot, null, plan.getTarget().getLayout().decodeRow(value));
+                                snapshot, null, plan.getTarget().getLayout().decodeRow(value), true);
                 return 0;
             });
         }

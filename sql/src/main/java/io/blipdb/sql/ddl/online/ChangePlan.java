@@ -10,6 +10,7 @@ import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
+import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import java.time.Instant;
@@ -84,7 +85,7 @@ final class ChangePlan implements RowChangeListener {
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
         if (targetRow != null) {
-            validator.validateRow(context.getTransaction(), oldRow, targetRow);
+            validator.validateRow(context.getTransaction(), oldRow, targetRow, WriteContext.checksForeignKeys(context));
         }
     }
 

@@ -14,6 +14,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
+import io.blipdb.sql.executor.write.table.WriteContext;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,9 @@ final class PendingForeignKey implements RowChangeListener {
     public void onRowChange(
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         byte[] prefix = oldRow == null ? null : encodePrefix(oldRow, parent, child);
-        if (prefix == null || (newRow != null && Arrays.equals(prefix, encodePrefix(newRow, parent, child)))) {
+        if (prefix == null
+                || !WriteContext.checksForeignKeys(context)
+                || (newRow != null && Arrays.equals(prefix, encodePrefix(newRow, parent, child)))) {
             return;
         }
         try (Cursor children = context.getTransaction()

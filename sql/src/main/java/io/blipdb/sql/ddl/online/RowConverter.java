@@ -125,7 +125,7 @@ public final class RowConverter {
     private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
         SqlType type = column.type();
         if (value instanceof Number number) {
-            if (type.kind() == TypeKind.YEAR && value instanceof Double fraction) {
+            if ((type.kind() == TypeKind.YEAR || type.kind() == TypeKind.BIT) && value instanceof Double fraction) {
                 return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
             }
             if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0) {
@@ -137,7 +137,10 @@ public final class RowConverter {
                 return assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT);
             }
         }
-        if (type.kind() == TypeKind.BIT && !sourceType.isNumeric() && value != null) {
+        boolean takesNumber = type.kind() == TypeKind.BIT
+                ? !sourceType.isNumeric()
+                : type.kind() == TypeKind.YEAR && sourceType.kind() == TypeKind.TIME;
+        if (takesNumber && value != null) {
             return assignValue(
                     column,
                     Conversions.convert(value, sourceType, SqlType.BIGINT_UNSIGNED, context),

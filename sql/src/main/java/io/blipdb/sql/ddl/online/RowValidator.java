@@ -80,7 +80,11 @@ final class RowValidator {
     }
 
     /** Validates {@code row}. {@code oldRow} is the source row that a client has replaced with it, if any. */
-    void validateRow(Transaction transaction, @Nullable Object @Nullable [] oldRow, @Nullable Object[] row) {
+    void validateRow(
+            Transaction transaction,
+            @Nullable Object @Nullable [] oldRow,
+            @Nullable Object[] row,
+            boolean checksForeignKeys) {
         if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
             throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
         }
@@ -89,7 +93,9 @@ final class RowValidator {
                 throw check.createViolation();
             }
         });
-        foreignKeys.forEach(key -> key.checkParentExists(transaction, row));
+        if (checksForeignKeys) {
+            foreignKeys.forEach(key -> key.checkParentExists(transaction, row));
+        }
         for (MigratedForeignKey key : migratedKeys) {
             if (oldRow == null || !key.hasSameKey(oldRow, row)) {
                 key.checkParentMatches(transaction, row);

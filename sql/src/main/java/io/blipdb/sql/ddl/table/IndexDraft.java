@@ -43,6 +43,10 @@ record IndexDraft(
         return new IndexDraft(name, unique, newColumns, visible, implicit, comment);
     }
 
+    IndexDraft withVisibility(boolean isVisible) {
+        return new IndexDraft(name, unique, columns, isVisible, implicit, comment);
+    }
+
     IndexDraft withAttributes(String newName, boolean isVisible) {
         return new IndexDraft(newName, unique, columns, isVisible, false, comment);
     }

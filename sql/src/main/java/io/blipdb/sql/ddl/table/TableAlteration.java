@@ -130,7 +130,7 @@ public final class TableAlteration {
                 throw createUnknownIndexError(name);
             }
             IndexDraft index = constraints.indexes.get(position);
-            constraints.indexes.set(position, index.withAttributes(index.name(), visible));
+            constraints.indexes.set(position, index.withVisibility(visible));
         } else if (action instanceof SetCheckEnforcement(String name, boolean enforced)) {
             CheckConstraint check = constraints.checks.remove(getCheckPosition(name));
             constraints.checks.add(

@@ -12,9 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes. */
+/**
+ * A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes.
+ *
+ * @param refillsLimit whether it has a LIMIT, and reads no other rows than its own, so that it can search again to
+ *     replace those that its cascades have deleted
+ */
 public record DeleteStatement(
-        PlannedRows rows, List<Target> targets, boolean joined, boolean ignore, ReturningClause returning)
+        PlannedRows rows,
+        List<Target> targets,
+        boolean joined,
+        boolean refillsLimit,
+        boolean ignore,
+        ReturningClause returning)
         implements ExecutableStatement {
     public record Target(TargetSlots source, TableWriter writer) {}
 
@@ -48,13 +58,22 @@ public record DeleteStatement(
             target.writer().requireCurrentSchema(context);
         }
         long deletedCount = 0;
-        for (Deletion deletion : collectDeletions(statement)) {
-            TableWriter writer = deletion.writer();
-            StoredRow row = readCurrentRow(deletion, context);
-            if (row != null && context.tryWrite(() -> writer.deleteRow(row, context))) {
-                deletedCount++;
-                returning.addRow(row.values(), rows.frameSize(), statement, sink);
+        List<Deletion> deletions = collectDeletions(statement);
+        while (!deletions.isEmpty()) {
+            int cascadedCount = 0;
+            for (Deletion deletion : deletions) {
+                TableWriter writer = deletion.writer();
+                StoredRow row = readCurrentRow(deletion, context);
+                if (row == null) {
+                    cascadedCount++;
+                } else if (context.tryWrite(() -> writer.deleteRow(row, context))) {
+                    deletedCount++;
+                    returning.addRow(row.values(), rows.frameSize(), statement, sink);
+                }
             }
+            deletions = refillsLimit && cascadedCount > 0
+                    ? collectDeletions(statement).stream().limit(cascadedCount).toList()
+                    : List.of();
         }
         sink.setUpdateResult(deletedCount, deletedCount, 0, "");
     }

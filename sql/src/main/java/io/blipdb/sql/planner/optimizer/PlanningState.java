@@ -89,6 +89,10 @@ public final class PlanningState {
         return ++blockCount;
     }
 
+    public int getBlockCount() {
+        return blockCount;
+    }
+
     public void countTable() {
         if (++tableCount > MAXIMUM_TABLE_COUNT) {
             throw new SqlException(ErrorCode.TOO_MANY_TABLES, Dependencies.MAXIMUM_TABLE_COUNT);

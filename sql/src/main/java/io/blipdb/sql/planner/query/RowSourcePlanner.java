@@ -224,6 +224,11 @@ public final class RowSourcePlanner {
         return selectList.getOutputs();
     }
 
+    /** Returns whether anything that is bound so far contains a SELECT. */
+    public boolean hasNestedQuery() {
+        return state.getBlockCount() > 1;
+    }
+
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {
         if (hasViewOrder && limit != null && orderBy.isEmpty()) {
             throw SqlException.unsupported("LIMIT without ORDER BY in a write to a view that has ORDER BY");

@@ -37,6 +37,7 @@ final class DeletePlanner {
                 planner.plan(delete.where(), delete.orderBy(), delete.limit()),
                 targets,
                 TargetTables.isJoin(delete.tables()),
+                delete.limit() != null && !planner.hasNestedQuery(),
                 delete.ignore(),
                 returning);
     }

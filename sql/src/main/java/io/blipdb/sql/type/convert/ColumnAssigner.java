@@ -20,6 +20,10 @@ public record ColumnAssigner(String columnName, SqlType type) {
                 && NumericRange.containsInteger(type, number, source.unsigned())) {
             return value;
         }
+        if (source.kind() == TypeKind.BIT && type.isTemporal()) {
+            // Functions read a BIT value as text, but a column takes its number.
+            return assign(value, SqlType.BIGINT_UNSIGNED, rowNumber, context);
+        }
         AssignedValue assigned = new AssignedValue(value, source, type, columnName, rowNumber, context);
         return switch (type.kind()) {
             case NULL -> null;

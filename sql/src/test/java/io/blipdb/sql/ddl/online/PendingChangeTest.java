@@ -119,6 +119,17 @@ class PendingChangeTest {
     }
 
     @Test
+    void pendingForeignKeyDoesNotBindASessionWithoutChecks() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
+        change.executeStep();
+        change.executeStep();
+        client.execute("SET foreign_key_checks = 0");
+
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (9, 9, 0)")).isZero();
+        assertThat(client.getErrorNumber("DELETE FROM parent")).isZero();
+    }
+
+    @Test
     void temporaryTableIsNotTheParentOfAPendingForeignKey() {
         PausedChange change = new PausedChange(database, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
         change.executeStep();

@@ -28,6 +28,25 @@ class WriteStatementTest {
         connection.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, a INT, doubled INT AS (2 * a))");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TRUE                                                                | 2 | 4
+            id IN (SELECT id FROM (SELECT id FROM node ORDER BY id LIMIT 2) few) | 1 | 3,4
+            """)
+    void limitOfADeletionDoesNotCountCascadedRows(String condition, long expectedCount, String expectedIds) {
+        connection.execute(
+                "CREATE TABLE node (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES node (id) ON DELETE CASCADE)");
+        connection.execute("INSERT INTO node VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL)");
+
+        UpdateResult deletion = connection
+                .execute("DELETE FROM node WHERE " + condition + " ORDER BY id LIMIT 2")
+                .update();
+
+        assertThat(deletion.affectedRowCount()).isEqualTo(expectedCount);
+        assertThat(connection.queryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM node"))
+                .isEqualTo(expectedIds);
+    }
+
     @Test
     void resultHasInsertIdAndInformation() {
         UpdateResult insert = connection

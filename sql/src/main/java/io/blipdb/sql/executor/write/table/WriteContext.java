@@ -85,6 +85,10 @@ public final class WriteContext {
     }
 
     boolean checksForeignKeys() {
+        return checksForeignKeys(statement);
+    }
+
+    public static boolean checksForeignKeys(StatementContext statement) {
         return !Long.valueOf(0)
                 .equals(statement
                         .getSession()
