@@ -28,6 +28,9 @@ final class FlushScheduler {
     private long lastFlushNanos;
     private long repeatedFlushSeqno;
 
+    /** The durable seqno does not show the end of a repeated flush, so each interval without a flush counts as one. */
+    private boolean mayHaveRepeatedFlush;
+
     FlushScheduler(Store store, Group group, Ticker ticker) {
         this.store = store;
         this.group = group;
@@ -67,13 +70,14 @@ final class FlushScheduler {
      * strictly newer than its deletion. The store's own snapshot is that only after another flush, even if idle.
      */
     private void repeatFlushIfSpaceIsLow(PersistentState state) {
-        if (store.getDiskSpace().isLow() && state.position().seqno() > repeatedFlushSeqno) {
+        mayHaveRepeatedFlush = store.getDiskSpace().isLow();
+        if (mayHaveRepeatedFlush && state.position().seqno() > repeatedFlushSeqno) {
             repeatedFlushSeqno = state.position().seqno();
             store.flushLazily(state.captureRecoveryPoint());
         }
     }
 
-    /** Returns whether a flush has completed since the last call. */
+    /** Returns whether a flush may have completed since the last call. */
     @CanIgnoreReturnValue
     boolean reportCompletedFlushes() {
         int runningCount = runningFlushes.size();
@@ -84,6 +88,8 @@ final class FlushScheduler {
             group.reportDurable(flush.position());
             flush.completion().complete(flush.position());
         }
-        return runningFlushes.size() < runningCount;
+        boolean hasCompleted = mayHaveRepeatedFlush || runningFlushes.size() < runningCount;
+        mayHaveRepeatedFlush = false;
+        return hasCompleted;
     }
 }
