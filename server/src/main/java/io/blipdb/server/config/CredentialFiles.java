@@ -51,6 +51,13 @@ public record CredentialFiles(Path directory, String baseName) {
         return key;
     }
 
+    /** Throws if other users can access the encryption key, which is otherwise read only when it is used. */
+    public void checkEncryptionKeyPermissions() throws IOException {
+        if (Files.exists(getEncryptionKeyFile())) {
+            SecretFiles.checkOwnerOnly(getEncryptionKeyFile());
+        }
+    }
+
     /** Loads the contexts for connections on which both ends have a certificate of the cluster's authority. */
     public PeerTls loadMutualTls() throws IOException {
         SecretFiles.checkOwnerOnly(getKeyFile());

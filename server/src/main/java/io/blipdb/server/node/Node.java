@@ -178,6 +178,7 @@ public final class Node {
     }
 
     private static SqlEngineOptions createEngineOptions(NodeConfig config, NodeResources resources) throws IOException {
+        config.getCredentials().checkEncryptionKeyPermissions();
         return new SqlEngineOptions(
                 config.local().name(),
                 config.getCredentials().readRootPassword(),

@@ -146,7 +146,7 @@ final class GrantStatements {
         }
         AccountName name = context.resolveAccount(user.user());
         Account account = user.isIdentified() && editor.findAccount(name) == null
-                ? UserStatements.createAccount(editor, name)
+                ? UserStatements.createAccount(editor, context, name)
                 : getGrantee(editor, context, user.user(), ErrorCode.CANT_CREATE_USER_WITH_GRANT);
         return LoginSettings.applySettings(account, user, options, context);
     }

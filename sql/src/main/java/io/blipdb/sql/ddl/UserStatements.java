@@ -8,6 +8,7 @@ import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
@@ -44,7 +45,7 @@ final class UserStatements {
                         } else {
 
                             editor.putAccount(LoginSettings.applySettings(
-                                    createAccount(editor, name), user, statement.options(), context));
+                                    createAccount(editor, context, name), user, statement.options(), context));
                             statement
                                     .defaultRoles()
                                     .forEach(role -> RoleStatements.addRole(
@@ -89,7 +90,10 @@ final class UserStatements {
                 (editor, skippedNames) -> {
                     for (UserName user : statement.users()) {
                         findManagedAccount(editor, context, user, skippedNames)
-                                .ifPresent(account -> editor.removeAccount(account.name()));
+                                .ifPresent(account -> {
+                                    checkNotDefiner("DROP USER", account.name(), editor, context);
+                                    editor.removeAccount(account.name());
+                                });
                     }
                 });
     }
@@ -105,6 +109,8 @@ final class UserStatements {
                 }
                 findManagedAccount(editor, context, rename.oldName(), skippedNames)
                         .ifPresent(account -> {
+                            checkNotDefiner("RENAME USER", account.name(), editor, context);
+                            checkNotDefiner("RENAME USER", newName, editor, context);
                             editor.putAccount(account.withIdentity(editor.allocateIdentity(newName)));
                             editor.removeAccount(account.name());
                         });
@@ -141,12 +147,23 @@ final class UserStatements {
     }
 
     /** Returns an account without a password or privileges, which the caller stores. */
-    static Account createAccount(CatalogEditor editor, AccountName name) {
+    static Account createAccount(CatalogEditor editor, DefinitionContext context, AccountName name) {
+        checkNotDefiner("CREATE USER", name, editor, context);
         return new Account(editor.allocateIdentity(checkName(name)), Credential.NO_PASSWORD, false);
     }
 
     static void checkAdministrator(DefinitionContext context) {
         AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.CREATE_USER));
+    }
+
+    /** Only an account with SUPER may remove the definer of a view, or give its name to another account. */
+    private static void checkNotDefiner(
+            String operation, AccountName name, CatalogEditor editor, DefinitionContext context) {
+        if (!context.getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)
+                && editor.getOriginalCatalog().getViews().stream()
+                        .anyMatch(view -> view.definer().equals(name))) {
+            throw new SqlException(ErrorCode.CANNOT_USER_REFERENCED_AS_DEFINER, operation, name);
+        }
     }
 
     private static AccountName checkName(AccountName name) {

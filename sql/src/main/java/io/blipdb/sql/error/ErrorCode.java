@@ -437,6 +437,8 @@ public enum ErrorCode {
             4027,
             "HY000",
             "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop"),
+    CANNOT_USER_REFERENCED_AS_DEFINER(
+            4006, "HY000", "Operation %s failed for %s as it is referenced as a definer account in a view."),
     TABLE_MUST_HAVE_A_VISIBLE_COLUMN(4028, "HY000", "A table must have at least one visible column."),
     SEQUENCE_RUN_OUT(4084, "HY000", "Sequence '%s' has run out"),
     SEQUENCE_INVALID_DATA(4085, "HY000", "Sequence '%s' has out of range value for options"),

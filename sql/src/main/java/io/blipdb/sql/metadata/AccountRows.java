@@ -9,6 +9,7 @@ import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.SqlQuoting;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +33,35 @@ final class AccountRows {
     }
 
     static void addPrivileges(MetadataSource source, Privilege.Level level, RowList rows) {
-        Account reader = source.getAccount();
-        boolean seesAll = reader.hasPrivilege(READ_ACCOUNTS.privilege(), READ_ACCOUNTS.scope());
-        for (Account account : seesAll ? source.catalog().getAccounts().getAll() : List.of(reader)) {
+        for (Account account : listVisibleAccounts(source)) {
             getGrantsWithUsage(account).stream()
                     .filter(grant ->
                             grant.scope().getLevel() == level && grant.scope().column() == null)
                     .forEach(grant -> addGrant(account.name().toString(), grant, rows));
         }
+    }
+
+    static void addColumnPrivileges(MetadataSource source, RowList rows) {
+        for (Account account : listVisibleAccounts(source)) {
+            for (Grant grant : account.grants()) {
+                PrivilegeScope scope = grant.scope();
+                if (scope.column() != null) {
+                    rows.addRow(
+                            account.name().toString(),
+                            CATALOG_NAME,
+                            scope.database(),
+                            scope.table(),
+                            scope.column(),
+                            Privilege.SELECT.getSqlName(),
+                            account.getGrantedPrivileges(scope.withColumn(null)).contains(Privilege.GRANT_OPTION));
+                }
+            }
+        }
+    }
+
+    private static Collection<Account> listVisibleAccounts(MetadataSource source) {
+        Account reader = source.getAccount();
+        return reader.hasPrivilege(READ_ACCOUNTS) ? source.catalog().getAccounts().getAll() : List.of(reader);
     }
 
     /** Adds the rows of SHOW GRANTS. */

@@ -140,6 +140,7 @@ public final class SystemTables {
             case "SCHEMA_PRIVILEGES" ->
                 (source, rows) -> AccountRows.addPrivileges(source, Privilege.Level.DATABASE, rows);
             case "TABLE_PRIVILEGES" -> (source, rows) -> AccountRows.addPrivileges(source, Privilege.Level.TABLE, rows);
+            case "COLUMN_PRIVILEGES" -> AccountRows::addColumnPrivileges;
             case "user" -> AccountRows::addUsers;
             default -> (_, _) -> {};
         };

@@ -470,10 +470,10 @@ final class ExecutionContext implements CommandContext {
         Session localTarget = engine.getSessions().findSession(connectionId);
         // A driver cancels a statement from a new connection, which must also work while the node is cut off.
         if (!queryOnly || localTarget == null || !localTarget.getUserName().equals(session.getUserName())) {
-            confirmLogin();
+            refreshAccount();
         }
-        if (localTarget == null) {
-            control.requireWorkerThread();
+        if (connectionId != session.getId() && isAccountDropped()) {
+            throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
         }
         CompletableFuture<SessionRegistry.KillOutcome> outcome = engine.getPeerSessions()
                 .killSession(new SessionRegistry.KillRequest(
@@ -498,10 +498,21 @@ final class ExecutionContext implements CommandContext {
     /** Precedes an effect on other sessions by a statement that has had no read barrier. */
     void confirmLogin() {
         if (!session.getLogins().isConfirmed()) {
-            control.requireWorkerThread();
-            control.awaitCompletion(session.getLogins().refreshCatalog());
-            account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(true));
+            refreshAccount();
         }
+    }
+
+    /** Returns whether the session's account has been dropped or renamed. Another account may have its name. */
+    boolean isAccountDropped() {
+        Catalog catalog = session.getEngine().getLocalCatalog().getLatest(control.canBlock());
+        return catalog.getAccounts().findAccount(session.getAccountIdentity()) == null;
+    }
+
+    /** Waits for a read barrier, which confirms the login and makes the session's privileges current. */
+    private void refreshAccount() {
+        control.requireWorkerThread();
+        control.awaitCompletion(session.getLogins().refreshCatalog());
+        account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(true));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -88,8 +89,7 @@ final class SequenceOperations implements SequenceAccess {
 
     private int findSequenceId(Privilege privilege) {
         context.confirmLogin();
-        AccessControl.checkPrivilege(
-                context.getAccount(), RequiredPrivilege.ofTable(privilege, name.database(), name.name()));
+        checkPrivilege(context.getAccount(), privilege);
         LocalCatalog catalogs = session.getEngine().getLocalCatalog();
         Catalog catalog = catalogs.getLatest(true);
         // Another node may have created the sequence a moment ago.
@@ -99,6 +99,10 @@ final class SequenceOperations implements SequenceAccess {
                                 : context.getTransactionManager().executeBlocking(catalogs::getAtSnapshot))
                 .getPrimaryIndex()
                 .keyspaceId();
+    }
+
+    private void checkPrivilege(Account account, Privilege privilege) {
+        AccessControl.checkPrivilege(account, RequiredPrivilege.ofTable(privilege, name.database(), name.name()));
     }
 
     private Table getSequence(Catalog catalog) {
@@ -126,6 +130,8 @@ final class SequenceOperations implements SequenceAccess {
 
     private @Nullable SequenceState tryUpdateState(UnaryOperator<SequenceState> change, Transaction transaction) {
         Catalog catalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
+        // Unlike the local catalog, that of a new snapshot has every acknowledged REVOKE.
+        checkPrivilege(session.getAccount(catalog), Privilege.INSERT);
         Table table = getSequence(catalog);
         if (!context.admitDefinition(transaction, catalog, Set.of(name))) {
             return null;

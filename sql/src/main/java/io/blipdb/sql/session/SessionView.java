@@ -193,7 +193,9 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public List<SessionMetadata.Connection> getConnections() {
+        boolean seesOthers = !context.isAccountDropped();
         return session.getEngine().getSessions().getAll().stream()
+                .filter(other -> seesOthers || other.equals(session))
                 .map(other -> other.describeConnection(session.getLogins().isConfirmed()))
                 .sorted(Comparator.comparingLong(SessionMetadata.Connection::id))
                 .toList();

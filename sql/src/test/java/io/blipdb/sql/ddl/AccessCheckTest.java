@@ -123,6 +123,38 @@ class AccessCheckTest {
     }
 
     @Test
+    void sessionOfADroppedAccountHasNoRightsOverANewAccountWithItsName() {
+        root.execute("DROP USER clerk; CREATE USER clerk");
+        String successorId = database.connect("clerk", "", null).queryRow("SELECT CONNECTION_ID()");
+
+        assertThat(clerk.query("SHOW PROCESSLIST")).hasSize(1);
+        assertThat(clerk.getErrorNumber("KILL QUERY " + successorId)).isEqualTo(1095);
+        assertThat(clerk.getErrorNumber("KILL " + successorId)).isEqualTo(1095);
+    }
+
+    @Test
+    void changingWhichAccountDefinesAViewNeedsSuper() {
+        root.execute("GRANT CREATE USER ON *.* TO clerk; CREATE DEFINER = other VIEW one AS SELECT 1");
+        assertThat(clerk.getErrorNumber("DROP USER other")).isEqualTo(4006);
+        assertThat(clerk.getErrorNumber("RENAME USER other TO moved")).isEqualTo(4006);
+
+        root.execute("RENAME USER other TO moved");
+        assertThat(clerk.getErrorNumber("CREATE USER other")).isEqualTo(4006);
+        assertThat(clerk.getErrorNumber("RENAME USER moved TO other")).isEqualTo(4006);
+        assertThat(root.getErrorNumber("CREATE USER other")).isZero();
+    }
+
+    @Test
+    void columnPrivilegesAreListedForTheirAccount() {
+        root.execute("GRANT SELECT (id) ON seat TO clerk WITH GRANT OPTION; GRANT SELECT (price) ON seat TO other");
+        String sql = "SELECT CONCAT_WS(' ', grantee, table_name, column_name, privilege_type, is_grantable)"
+                + " FROM information_schema.column_privileges";
+
+        assertThat(clerk.query(sql)).containsExactly("'clerk'@'%' seat id SELECT YES");
+        assertThat(root.query(sql)).hasSize(2).contains("'other'@'%' seat price SELECT NO");
+    }
+
+    @Test
     void alterViewKeepsWhatItDoesNotSpecify() {
         root.execute("CREATE ALGORITHM = TEMPTABLE DEFINER = other SQL SECURITY INVOKER VIEW one AS SELECT 1 AS id");
         root.execute("ALTER VIEW one AS SELECT 2 AS id");

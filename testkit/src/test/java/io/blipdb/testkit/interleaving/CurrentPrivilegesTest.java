@@ -78,6 +78,29 @@ class CurrentPrivilegesTest {
     }
 
     @Test
+    void killOfAnotherUserSeesAnAcknowledgedChange() {
+        execute(administrator, "GRANT SUPER ON *.* TO clerk");
+        SimulatedConnection target = cluster.openConnection(LAGGING_NODE_ID, "owner");
+        execute(clerk, "SELECT * FROM d.t");
+        String kill = "KILL " + target.getSession().getId();
+
+        assertThat(awaitAfterChange("REVOKE SUPER ON *.* FROM clerk", () -> clerk.submitStatement(kill))
+                        .errorNumber())
+                .isEqualTo(1095);
+        assertThat(target.isKilled()).isFalse();
+    }
+
+    @Test
+    void sequenceSeesAnAcknowledgedChange() {
+        execute(administrator, "CREATE SEQUENCE d.s");
+        execute(clerk, "SELECT * FROM d.t", "SELECT NEXTVAL(d.s)");
+
+        assertThat(awaitAfterChange("REVOKE seller FROM clerk", () -> clerk.submitStatement("SELECT NEXTVAL(d.s)"))
+                        .errorNumber())
+                .isEqualTo(1142);
+    }
+
+    @Test
     void writeThatPrecedesTheChangeCommits() {
         execute(clerk, "BEGIN", "DELETE FROM d.t");
         execute(administrator, "REVOKE DELETE ON d.* FROM clerk");

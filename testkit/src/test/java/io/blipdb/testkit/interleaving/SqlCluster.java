@@ -94,6 +94,10 @@ final class SqlCluster implements AutoCloseable {
         return connection;
     }
 
+    TransactionManager getTransactionManager(int nodeId) {
+        return cluster.getNode(nodeId).getProcess().getTransactionManager();
+    }
+
     /** Executes a statement that must succeed. */
     @CanIgnoreReturnValue
     Response executeStatement(SimulatedConnection connection, String sql) {
