@@ -89,11 +89,10 @@ final class UserStatements {
                 context,
                 (editor, skippedNames) -> {
                     for (UserName user : statement.users()) {
-                        findManagedAccount(editor, context, user, skippedNames)
-                                .ifPresent(account -> {
-                                    checkNotDefiner("DROP USER", account.name(), editor, context);
-                                    editor.removeAccount(account.name());
-                                });
+                        findManagedAccount(editor, context, user, skippedNames).ifPresent(account -> {
+                            checkNotDefiner("DROP USER", account.name(), editor, context);
+                            editor.removeAccount(account.name());
+                        });
                     }
                 });
     }

@@ -61,7 +61,9 @@ final class AccountRows {
 
     private static Collection<Account> listVisibleAccounts(MetadataSource source) {
         Account reader = source.getAccount();
-        return reader.hasPrivilege(READ_ACCOUNTS) ? source.catalog().getAccounts().getAll() : List.of(reader);
+        return reader.hasPrivilege(READ_ACCOUNTS)
+                ? source.catalog().getAccounts().getAll()
+                : List.of(reader);
     }
 
     /** Adds the rows of SHOW GRANTS. */

@@ -1,0 +1,16 @@
+# A cut-off node accepts an old password for status and KILL QUERY (open)
+
+**Found by** a review of the project's own records.
+
+**Symptom.** A password is changed, or an account locked or dropped, while a node is cut off. That node still accepts the old login, for status, the process list without statements, and `KILL QUERY` of the same user.
+
+**Why no fix is possible within the other promises.** Take two runs that differ only in whether the majority changed the password during the cut. No message reaches the node, so it has the same state in both and
+answers a login alike. In the run without a change it must accept the login: monitors are promised its status without a quorum, and drivers the cancellation of their statements, which they send from a new connection.
+So it accepts it in the other run too. The remaining way is to exclude the second run, by making `ALTER USER` wait for every member. One cut-off or dead node would then stop all such changes for good, although a minority's fault must not stop a quorum.
+
+**What would close a part.** `KILL QUERY` could wait for the login's confirmation, like other statements. A driver's query timeout would then have no effect during a blip, when it is needed most, and the manual promises that it has.
+Expiring such logins after some time would only blind monitors in a long partition.
+
+**What bounds it.** The session reads no row or statement text, and is closed once the node has the current accounts.
+
+**Test.** `LoginKnownIssuesTest.cutOffNodeRefusesAnOldPassword`, expected to fail.
