@@ -131,6 +131,22 @@ class ProtocolLoopTest {
     }
 
     @Test
+    void transferPathAcceptsAnUnlistedMemberThatIsConnected() throws Exception {
+        second.loop.execute(() -> second.loop.getTransport().setPeers(List.of()));
+        first.setPeer(1, second.loop.getPort());
+        first.sendUntilReceived(second, CONTROL, new byte[] {1});
+        var senderId = new CompletableFuture<Integer>();
+        second.loop.getTransferPath().setReceiver((id, _) -> senderId.complete(id));
+
+        for (int attempt = 0; attempt < 600 && !senderId.isDone(); attempt++) {
+            first.loop.getTransferPath().trySend(1, new byte[] {1});
+            first.awaitTicks(20);
+        }
+
+        assertThat(senderId).isCompletedWithValue(0);
+    }
+
+    @Test
     void transferPathRefusesACertificateThatNamesNoMember() throws Exception {
         LoopbackMember unknownMember = startMember(0, "node7", authority);
         second.loop.getTransferPath().setReceiver((_, payload) -> second.frames.add(payload));

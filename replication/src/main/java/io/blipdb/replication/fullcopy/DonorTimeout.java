@@ -23,9 +23,10 @@ final class DonorTimeout {
 
     static Duration computeTimeout(List<MemberStatus> members, int donorId, long receivedBytes) {
         if (receivedBytes <= NEGLIGIBLE_BYTES) {
-            boolean isDonorReachable =
-                    members.stream().anyMatch(member -> member.member().id() == donorId && member.reachable());
-            return isDonorReachable ? BLIP_TIMEOUT : MIN_TIMEOUT;
+            // A joiner's outdated list of members may lack the donor, which says nothing about its reachability.
+            boolean isDonorUnreachable =
+                    members.stream().anyMatch(member -> member.member().id() == donorId && !member.reachable());
+            return isDonorUnreachable ? MIN_TIMEOUT : BLIP_TIMEOUT;
         }
         // Without a majority of other members, the whole cluster may be waiting for the joiner.
         long otherReachableCount =

@@ -1,5 +1,7 @@
 package io.blipdb.replication.fullcopy;
 
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.GroupStatus.MemberStatus;
@@ -24,5 +26,12 @@ class DonorTimeoutTest {
 
         assertThat(DonorTimeout.computeTimeout(members, DONOR_ID, receivedMebibytes << 20))
                 .hasSeconds(expectedSeconds);
+    }
+
+    @Test
+    void donorThatTheJoinerDoesNotListMayHaveABlip() {
+        var joiner = new MemberStatus(new Member(1, "node1", "", 1, "", 1), false, true, 0, 0, VersionRange.SUPPORTED);
+
+        assertThat(DonorTimeout.computeTimeout(List.of(joiner), DONOR_ID, 0)).hasSeconds(12);
     }
 }

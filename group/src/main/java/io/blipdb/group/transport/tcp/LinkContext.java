@@ -1,5 +1,7 @@
 package io.blipdb.group.transport.tcp;
 
+import java.util.function.ObjIntConsumer;
+
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkListener;
 import io.blipdb.group.transport.repair.RepairSocket;
@@ -7,7 +9,12 @@ import io.netty.bootstrap.Bootstrap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** What all links of one member share. {@code resolver} runs blocking name lookups. */
+/**
+ * What all links of one member share.
+ *
+ * @param resolver runs blocking name lookups
+ * @param unlistedPeerListener gets the certificate's subject and the id of each connected member without an address
+ */
 record LinkContext(
         int localId,
         long processId,
@@ -17,4 +24,5 @@ record LinkContext(
         RepairSocket repairSocket,
         Executor resolver,
         LinkListener listener,
+        ObjIntConsumer<String> unlistedPeerListener,
         ThrottledWarnings warnings) {}

@@ -55,6 +55,7 @@ final class PeerLink {
      */
     void setAddress(@Nullable PeerAddress address) {
         this.address = address;
+        announceIfUnlisted();
         connections.stream()
                 .filter(connection ->
                         !findNameMismatch(connection.getPeerSubject()).isEmpty())
@@ -145,9 +146,16 @@ final class PeerLink {
                 .filter(other -> other.getRemoteProcessId() != handshake.processId())
                 .forEach(Connection::close);
         connections.add(connection);
+        announceIfUnlisted();
         stalledTickCount = 0;
         context.listener().onConnectionChanged(neighborId);
         return connection;
+    }
+
+    private void announceIfUnlisted() {
+        if (address == null && !connections.isEmpty()) {
+            context.unlistedPeerListener().accept(connections.getLast().getPeerSubject(), neighborId);
+        }
     }
 
     private String findRejection(Handshake handshake, String subject) {

@@ -1,5 +1,9 @@
 package io.blipdb.group.transport.tcp;
 
+import java.util.HashMap;
+
+import java.util.Map;
+
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.group.VersionRange;
@@ -58,6 +62,7 @@ public final class TcpLinks implements Links {
                 repairSocket,
                 RESOLVER,
                 listener,
+                transferLinks::addUnlistedPeer,
                 warnings);
         return new ServerBootstrap()
                 .group(eventLoop)
@@ -81,12 +86,13 @@ public final class TcpLinks implements Links {
     @Override
     public void setPeers(List<PeerAddress> peers) {
         transferLinks.setPeers(peers);
-        neighbors.forEach(neighbor -> neighbor.setAddress(null));
+        Map<Neighbor, PeerAddress> addresses = new HashMap<>();
         for (PeerAddress peer : peers) {
             if (peer.memberId() != localId) {
-                getNeighbor(peer.memberId()).setAddress(peer);
+                addresses.put(getNeighbor(peer.memberId()), peer);
             }
         }
+        neighbors.forEach(neighbor -> neighbor.setAddress(addresses.get(neighbor)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.blipdb.group.transport.tcp;
 
+import java.util.stream.Stream;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.blipdb.group.transport.PeerAddress;
@@ -43,6 +45,10 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     private final Map<Integer, List<TransferConnection>> connectionsByMemberId = new ConcurrentHashMap<>();
     private final Set<Integer> recentlyDialedIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, HostResolver> resolversByMemberId = new HashMap<>();
+
+    /** From the protocol's handshakes. A joiner's outdated list of members may lack its donor. */
+    private final Map<String, Integer> unlistedIdsBySubject = new ConcurrentHashMap<>();
+
     private final PeerTls tls;
     private final Bootstrap bootstrap;
     private volatile List<PeerAddress> peers = List.of();
@@ -79,6 +85,11 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
 
     void setPeers(List<PeerAddress> peers) {
         this.peers = List.copyOf(peers);
+        unlistedIdsBySubject.clear();
+    }
+
+    void addUnlistedPeer(String subject, int memberId) {
+        unlistedIdsBySubject.put(subject, memberId);
     }
 
     /** Moves an accepted {@code channel}, from which {@code input} was already read, to the transfer thread. */
@@ -98,9 +109,10 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
 
     /** Starts sending on {@code connection}, and returns the id of the member that {@code subject} names, if any. */
     OptionalInt registerConnection(TransferConnection connection, String subject) {
-        OptionalInt memberId = peers.stream()
-                .filter(peer -> subject.equals("CN=" + peer.name()))
-                .mapToInt(PeerAddress::memberId)
+        OptionalInt memberId = Stream.concat(
+                        peers.stream().filter(peer -> subject.equals("CN=" + peer.name())).map(PeerAddress::memberId),
+                        Stream.ofNullable(unlistedIdsBySubject.get(subject)))
+                .mapToInt(Integer::intValue)
                 .findFirst();
         memberId.ifPresent(id -> getConnections(id).add(connection));
         return memberId;
