@@ -1,5 +1,7 @@
 package io.blipdb.server.config;
 
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -59,7 +61,11 @@ public final class ConfigGenerator {
                 replacedName,
                 outputDirectory);
         members.add(added);
-        ConfigReader.validateMembers(members);
+        // The newcomer dials the current members, so it must know at least one.
+        List<MemberConfig> listedMembers = members.size() > 1
+                ? members
+                : Stream.concat(membersFile.readMembers().stream(), Stream.of(added)).toList();
+        ConfigReader.validateMembers(listedMembers);
         checkAbsent(outputDirectory, added);
         // The files of the existing members are about to have an outdated member list.
         for (MemberConfig member : readMembers(outputDirectory)) {
@@ -69,7 +75,7 @@ public final class ConfigGenerator {
                 outputDirectory,
                 CertificateAuthority.load(outputDirectory),
                 added,
-                formatConfig(added, members, Map.of()));
+                formatConfig(added, listedMembers, Map.of()));
         membersFile.writeMembers(members);
         return added;
     }

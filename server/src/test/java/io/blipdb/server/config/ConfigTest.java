@@ -136,6 +136,18 @@ class ConfigTest {
     }
 
     @Test
+    void replacementOfTheOnlyMemberKnowsItsAddress() throws IOException {
+        Path output = directory.resolve("single");
+        ConfigGenerator.generateCluster(output, MEMBERS.subList(0, 1), "password", Map.of());
+
+        MemberConfig added = ConfigGenerator.generateMember(output, "d=host", "a");
+
+        assertThat(ConfigReader.readConfig(ConfigGenerator.getConfigFile(output, "d")).members())
+                .containsExactly(MEMBERS.getFirst(), added);
+        assertThat(ConfigGenerator.readMembers(output)).containsExactly(added);
+    }
+
+    @Test
     void idOfARemovedMemberIsNotIssuedAgain() throws IOException {
         Directories.deleteRecursively(directory.resolve("c"));
         deleteLastMemberTable();
