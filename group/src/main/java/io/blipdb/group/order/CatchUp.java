@@ -110,7 +110,7 @@ public final class CatchUp {
         boolean streamIdle = streamIdleTimer.hasHeld(behind, updateStreamTimeoutNanos());
         long nextSeqno = findNextSeqno();
         beyondRetention = unavailableTimer.hasHeld(
-                behind && chooseSource(nextSeqno) == null, context.timeouts().contactNanos());
+                behind && chooseSource(nextSeqno) == null && !isRetainedBySilentPeer(nextSeqno), context.timeouts().contactNanos());
         removeRelayedSources(nextSeqno);
         if (!behind && buffer.getSizeBytes() == 0) {
             window.reset();
@@ -161,6 +161,15 @@ public final class CatchUp {
                 && replica.getRole() != Role.CANDIDATE) {
             sources.removeIf(source -> !context.messenger().isDirect(source.getId()));
         }
+    }
+
+    /** A donor's pinned log may be the only one with the entry, and its blip must not cost another full copy. */
+    private boolean isRetainedBySilentPeer(long seqno) {
+        return context.peers().getRemotes().stream()
+                .anyMatch(peer -> !peer.isHeard()
+                        && peer.isHeardWithin(context.timeouts().evictionNanos())
+                        && peer.getStatus().last().isAfter(replica.getLast())
+                        && holdsEntry(peer, seqno));
     }
 
     private static boolean holdsEntry(Peer peer, long seqno) {
