@@ -74,6 +74,8 @@ With all fixes, 2 of 16,000 seeds failed `Progress`, and none a safety invariant
 
 ## What remains
 
+Later work on these: [any minority of rollbacks](bug-two-restored-disks-lose-commit.md), [the holder](bug-holder-discards-lost-commit.md), [the founder](bug-restored-founder-serves-alone.md) and [the witness](bug-stale-witness.md).
+
 - A holder that has rebooted knows only the commits in its store, and one that is beyond every peer's log takes a full copy. Either can discard a
   commit that several rollbacks have lost, without noticing.
 - A sole voter that is rolled back to before the cluster grew, with a file that lists nobody else and no witness, serves alone unless a later member

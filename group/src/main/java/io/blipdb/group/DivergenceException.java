@@ -7,4 +7,10 @@ public final class DivergenceException extends IllegalStateException {
     public DivergenceException(String message) {
         super(message);
     }
+
+    public static DivergenceException createForLostCommit(long seqno) {
+        return new DivergenceException(("the entry that this member has committed at seqno %d is missing from the"
+                        + " cluster's history, so disks were rolled back unnoticed")
+                .formatted(seqno));
+    }
 }

@@ -44,7 +44,10 @@ public final class FrameDecoder {
                         source.getLong(),
                         source.getLong(),
                         Status.readFrom(source),
-                        readEcho(source));
+                        readEcho(source),
+                        source.hasRemaining()
+                                ? new Message.RollbackReport(source.getLong(), LogPosition.readFrom(source))
+                                : Message.RollbackReport.NONE);
             case ACKNOWLEDGEMENT -> new Message.Acknowledgement(LogPosition.readFrom(source));
             case SUBMISSION -> readSubmission(source);
             case SUBMISSION_REPLY ->

@@ -62,7 +62,10 @@ public final class FrameEncoder {
     }
 
     private ByteBuffer writeHeartbeat(Message.Heartbeat heartbeat) {
-        ByteBuffer target = allocateBuffer(Frame.Type.HEARTBEAT, HEARTBEAT_BYTES);
+        Message.RollbackReport report = heartbeat.rollbackReport();
+        boolean hasReport = !report.equals(Message.RollbackReport.NONE);
+        ByteBuffer target = allocateBuffer(
+                Frame.Type.HEARTBEAT, HEARTBEAT_BYTES + (hasReport ? Message.RollbackReport.SIZE_BYTES : 0));
         target.putLong(heartbeat.processId())
                 .putLong(heartbeat.sequenceNumber())
                 .putLong(heartbeat.timestamp());
@@ -70,7 +73,8 @@ public final class FrameEncoder {
         Message.Echo echo = heartbeat.echo();
         target.putLong(echo.timestamp()).putLong(echo.incarnation());
         Buffers.writeBoolean(target, echo.voting());
-        return writePosition(target.putLong(echo.promisedEpoch()), echo.acknowledged());
+        echo.acknowledged().writeTo(target.putLong(echo.promisedEpoch()));
+        return hasReport ? writePosition(target.putLong(report.generation()), report.contradiction()) : target;
     }
 
     private ByteBuffer writeSubmission(Message.Submission submission) {

@@ -13,6 +13,11 @@ public record LogPosition(long epoch, long seqno) {
         return epoch != other.epoch ? epoch > other.epoch : seqno > other.seqno;
     }
 
+    /** Returns whether this position has a later epoch but no higher seqno, so that no log contains both. */
+    public boolean contradicts(LogPosition other) {
+        return epoch > other.epoch && seqno <= other.seqno;
+    }
+
     public static LogPosition max(LogPosition first, LogPosition second) {
         return second.isAfter(first) ? second : first;
     }

@@ -30,7 +30,8 @@ public record Membership(
         List<FormerMember> formerMembers,
         List<VoterSet> voterSets,
         long viewId,
-        List<Session> sessions) {
+        List<Session> sessions,
+        RollbackEvidence evidence) {
     /** The cluster id before the cluster has formed. */
     public static final long NO_CLUSTER = 0;
 
@@ -45,7 +46,8 @@ public record Membership(
                 List.of(),
                 List.of(VoterSet.createUnassigned(members)),
                 viewId,
-                List.of());
+                List.of(),
+                RollbackEvidence.EMPTY);
     }
 
     public boolean isJoint() {
@@ -132,7 +134,8 @@ public record Membership(
                 formerMembers,
                 voterSets,
                 viewId,
-                sessions);
+                sessions,
+                evidence);
     }
 
     public Membership withClusterId(long newClusterId) {
@@ -145,7 +148,8 @@ public record Membership(
                 formerMembers,
                 voterSets,
                 viewId,
-                sessions);
+                sessions,
+                evidence);
     }
 
     public Membership withMembers(List<Member> newMembers) {
@@ -161,7 +165,8 @@ public record Membership(
                         formerMembers,
                         voterSets,
                         viewId,
-                        sessions)
+                        sessions,
+                        evidence)
                 .withVoterSets(voterSets)
                 .withFormerMembers(removed.stream().map(member -> new FormerMember(member.id(), member.name())));
     }
@@ -197,7 +202,8 @@ public record Membership(
                 List.copyOf(membersById.values()),
                 voterSets,
                 viewId,
-                sessions);
+                sessions,
+                evidence);
     }
 
     public Membership withVoterSets(List<VoterSet> newSets) {
@@ -213,7 +219,8 @@ public record Membership(
                 formerMembers,
                 newSets,
                 viewId,
-                sessions);
+                sessions,
+                evidence);
     }
 
     public Membership withNextView(List<Session> newSessions) {
@@ -226,6 +233,21 @@ public record Membership(
                 formerMembers,
                 voterSets,
                 viewId + 1,
-                newSessions);
+                newSessions,
+                evidence);
+    }
+
+    public Membership withEvidence(RollbackEvidence newEvidence) {
+        return new Membership(
+                clusterVersion,
+                clusterId,
+                configurationVersion,
+                members,
+                removedMembers,
+                formerMembers,
+                voterSets,
+                viewId,
+                sessions,
+                newEvidence);
     }
 }

@@ -32,6 +32,9 @@ public final class MembershipCodec {
                 session -> target.put((byte) session.memberId())
                         .putLong(session.sessionId())
                         .putLong(session.joinViewId()));
+        if (hasEvidence(membership)) {
+            membership.evidence().writeTo(target);
+        }
         return target.array();
     }
 
@@ -51,7 +54,8 @@ public final class MembershipCodec {
                         : List.of(),
                 Buffers.readList(source, () -> readVoterSet(source)),
                 source.getLong(),
-                Buffers.readList(source, () -> new Session(source.get(), source.getLong(), source.getLong())));
+                Buffers.readList(source, () -> new Session(source.get(), source.getLong(), source.getLong())),
+                source.hasRemaining() ? RollbackEvidence.readFrom(source) : RollbackEvidence.EMPTY);
     }
 
     static void writeMembers(ByteBuffer target, List<Member> members) {
@@ -89,6 +93,11 @@ public final class MembershipCodec {
         return sizeBytes;
     }
 
+    private static boolean hasEvidence(Membership membership) {
+        return membership.clusterVersion() >= VersionRange.VERSION_4
+                && !membership.evidence().equals(RollbackEvidence.EMPTY);
+    }
+
     private static void writeVoterSet(ByteBuffer target, VoterSet set) {
         Buffers.writeList(
                 target,
@@ -113,6 +122,9 @@ public final class MembershipCodec {
             for (FormerMember member : membership.formerMembers()) {
                 sizeBytes += 1 + Buffers.getSizeBytes(member.name());
             }
+        }
+        if (hasEvidence(membership)) {
+            sizeBytes += membership.evidence().getSizeBytes();
         }
         return sizeBytes + getMembersSizeBytes(membership.members()) + getMembersSizeBytes(membership.removedMembers());
     }

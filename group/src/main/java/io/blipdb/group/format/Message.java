@@ -13,8 +13,26 @@ public sealed interface Message {
      * @param processId random per start; with {@code sequenceNumber} it orders the heartbeats of one process
      * @param timestamp the sender's clock, meaningful only to the sender when it is echoed
      */
-    record Heartbeat(long processId, long sequenceNumber, long timestamp, Status status, Echo echo)
+    record Heartbeat(
+            long processId,
+            long sequenceNumber,
+            long timestamp,
+            Status status,
+            Echo echo,
+            RollbackReport rollbackReport)
             implements Message {}
+
+    /**
+     * The end of a heartbeat. Releases up to 0.2.0 accept only {@link #NONE}, which takes no bytes.
+     *
+     * @param generation the sender's {@link Metadata#generation}
+     * @param contradiction {@link RollbackEvidence#findContradiction} for the receiver's commit position
+     */
+    record RollbackReport(long generation, LogPosition contradiction) {
+        public static final RollbackReport NONE = new RollbackReport(Metadata.FIRST_GENERATION, LogPosition.ZERO);
+
+        static final int SIZE_BYTES = Long.BYTES + LogPosition.SIZE_BYTES;
+    }
 
     /**
      * What the sender of a heartbeat has recorded about its receiver. It proves two-way contact, and exposes a disk

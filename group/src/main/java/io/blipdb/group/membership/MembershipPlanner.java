@@ -14,6 +14,7 @@ import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Peers;
 import io.blipdb.group.state.Replica;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class MembershipPlanner {
     private final Peers peers;
     private final Sequencer sequencer;
     private final VoterPlanner voterPlanner;
+    private final EvidencePlanner evidencePlanner;
     private final ConditionTimer settleTimer;
 
     public MembershipPlanner(NodeContext context, Sequencer sequencer) {
@@ -35,6 +37,7 @@ public final class MembershipPlanner {
         this.peers = context.peers();
         this.sequencer = sequencer;
         this.voterPlanner = new VoterPlanner(context);
+        this.evidencePlanner = new EvidencePlanner(context);
         this.settleTimer = new ConditionTimer(context.clock());
     }
 
@@ -82,13 +85,14 @@ public final class MembershipPlanner {
         return settleTimer.hasHeld(
                         !sessions.equals(membership.sessions()),
                         context.timeouts().settleNanos())
-                ? membership.withNextView(sessions)
+                ? membership.withNextView(sessions).withEvidence(evidencePlanner.planEvidence(membership))
                 : null;
     }
 
+    /** A removed member stays while it votes: it may be the only one to serve, and a view is what confirms its disk. */
     private List<Session> planSessions(Membership membership) {
         List<Session> sessions = new ArrayList<>();
-        for (Member member : membership.members()) {
+        for (Member member : membership.listAllMembers()) {
             Session current = membership.getSession(member.id());
             long sessionId = planSessionId(peers.getPeer(member.id()), current.sessionId());
             if (sessionId != Session.NONE) {
@@ -98,6 +102,7 @@ public final class MembershipPlanner {
                                 : new Session(member.id(), sessionId, membership.viewId() + 1));
             }
         }
+        sessions.sort(Comparator.comparingInt(Session::memberId));
         return sessions;
     }
 

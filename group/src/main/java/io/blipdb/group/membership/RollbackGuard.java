@@ -46,8 +46,32 @@ public final class RollbackGuard {
         }
     }
 
-    /** Ends the passive phase once all peers have answered, or no further one has for a while. */
+    /** Without this, a full copy would replace the only remaining data of a lost commit. */
+    public void onReport(Message.RollbackReport report) {
+        LogPosition committed = replica.getCommitted();
+        if (report.contradiction().contradicts(committed)) {
+            throw DivergenceException.createForLostCommit(committed.seqno());
+        }
+    }
+
     public void onTick() {
+        checkGeneration();
+        advancePassivePhase();
+    }
+
+    private void checkGeneration() {
+        if (context.peers().isGenerationOutdated(context.peers().getLocal())) {
+            replica.assignIncarnation(context.generateId());
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.WARNING,
+                            "the disk was rolled back: the log records a start of this member that the disk lacks;"
+                                    + " this member votes again once it has caught up");
+        }
+    }
+
+    /** Ends the passive phase once all peers have answered, or no further one has for a while. */
+    private void advancePassivePhase() {
         if (replica.getRole() != Role.STARTING) {
             return;
         }

@@ -110,7 +110,8 @@ public final class CatchUp {
         boolean streamIdle = streamIdleTimer.hasHeld(behind, updateStreamTimeoutNanos());
         long nextSeqno = findNextSeqno();
         beyondRetention = unavailableTimer.hasHeld(
-                behind && chooseSource(nextSeqno) == null && !isRetainedBySilentPeer(nextSeqno), context.timeouts().contactNanos());
+                behind && chooseSource(nextSeqno) == null && !isRetainedBySilentPeer(nextSeqno),
+                context.timeouts().contactNanos());
         removeRelayedSources(nextSeqno);
         if (!behind && buffer.getSizeBytes() == 0) {
             window.reset();

@@ -66,9 +66,7 @@ final class LogMatcher {
     private static boolean mayTruncate(Replica replica, Message.Entries source, long conflictSeqno) {
         boolean committedLocally = conflictSeqno <= replica.getCommitted().seqno();
         if (committedLocally && conflictSeqno <= source.sourceCommittedSeqno()) {
-            throw new DivergenceException(("the entry that this member has committed at seqno %d is missing from the"
-                            + " cluster's history, so several disks were rolled back")
-                    .formatted(conflictSeqno));
+            throw DivergenceException.createForLostCommit(conflictSeqno);
         }
         return !committedLocally;
     }

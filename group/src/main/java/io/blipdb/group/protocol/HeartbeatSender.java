@@ -1,6 +1,7 @@
 package io.blipdb.group.protocol;
 
 import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Status;
 import io.blipdb.group.membership.PrimaryTracker;
@@ -45,8 +46,20 @@ final class HeartbeatSender {
             Message.Echo echo = peer.createEcho(replica.getMembership());
             context.messenger()
                     .sendMessage(
-                            peer.getId(), new Message.Heartbeat(processId, sequenceNumber, timestamp, status, echo));
+                            peer.getId(),
+                            new Message.Heartbeat(
+                                    processId, sequenceNumber, timestamp, status, echo, createRollbackReport(peer)));
         }
+    }
+
+    private Message.RollbackReport createRollbackReport(Peer receiver) {
+        Membership membership = replica.getMembership();
+        if (membership.clusterId() == Membership.NO_CLUSTER || membership.clusterVersion() < VersionRange.VERSION_4) {
+            return Message.RollbackReport.NONE;
+        }
+        return new Message.RollbackReport(
+                replica.getGeneration(),
+                membership.evidence().findContradiction(receiver.getStatus().committed()));
     }
 
     private boolean hasUrgentChange(Status sent) {

@@ -92,6 +92,7 @@ final class MessageDispatcher {
         sender.recordHeartbeat(heartbeat, confirmed);
         context.peers().includeIfAhead(sender);
         components.rollbackGuard.onEcho(sender, heartbeat.echo());
+        components.rollbackGuard.onReport(heartbeat.rollbackReport());
         components.rollbackGuard.onStatus(sender);
         components.diskConfirmation.onStatus(sender);
         components.election.onStatus(sender);

@@ -44,7 +44,7 @@ public final class MappedWitness implements Witness {
         memory.position(slotIndex * SLOT_BYTES);
         return new State(
                 memory.getLong(),
-                memory.getLong() != 0,
+                memory.getLong(),
                 memory.getLong(),
                 new LogPosition(memory.getLong(), memory.getLong()),
                 new LogPosition(memory.getLong(), memory.getLong()),
@@ -56,7 +56,7 @@ public final class MappedWitness implements Witness {
         byte slotIndex = memory.get(0) == FIRST_SLOT ? SECOND_SLOT : FIRST_SLOT;
         memory.position(slotIndex * SLOT_BYTES)
                 .putLong(state.incarnation())
-                .putLong(state.confirmed() ? 1 : 0)
+                .putLong(state.confirmedGeneration())
                 .putLong(state.promisedEpoch())
                 .putLong(state.acknowledged().epoch())
                 .putLong(state.acknowledged().seqno())

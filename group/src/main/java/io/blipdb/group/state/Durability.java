@@ -25,6 +25,7 @@ public final class Durability {
     private final Runnable syncCallback = this::onSynced;
     private boolean dirty = true;
     private long incarnation;
+    private long generation;
     private long promisedEpoch;
     private LogPosition highestDurable = LogPosition.ZERO;
     private LogPosition acknowledged = LogPosition.ZERO;
@@ -113,6 +114,7 @@ public final class Durability {
         if (incarnation == nextIncarnation) {
             nextIncarnation = 0;
         }
+        generation = sync.metadata().generation();
         promisedEpoch = sync.metadata().promisedEpoch();
         highestDurable = LogPosition.max(highestDurable, sync.last());
         // An entry copied after a higher promise must not count: that epoch's sequencer may never have seen it.
@@ -126,7 +128,12 @@ public final class Durability {
         // Until the first sync, the state of the previous process is the valid one.
         if (incarnation != 0) {
             witness.writeState(new Witness.State(
-                    incarnation, isConfirmed(incarnation), promisedEpoch, acknowledged, committed, nextIncarnation));
+                    incarnation,
+                    isConfirmed(incarnation) ? generation : 0,
+                    promisedEpoch,
+                    acknowledged,
+                    committed,
+                    nextIncarnation));
         }
     }
 }

@@ -4,6 +4,7 @@ import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Metadata;
 import io.blipdb.group.format.Status;
 
 /** What this member knows about one incarnation of a member, which may be the local one. */
@@ -25,6 +26,7 @@ public final class Peer {
     private long contactNanos = ProtocolClock.NEVER;
     private long echoNanos = ProtocolClock.NEVER;
     private boolean confirmed;
+    private long generation = Metadata.FIRST_GENERATION;
     private long grantedNonce;
     private Message.BarrierReply barrierReply = NO_BARRIER_REPLY;
 
@@ -85,6 +87,10 @@ public final class Peer {
         return confirmed;
     }
 
+    long getReportedGeneration() {
+        return generation;
+    }
+
     /** Call it before recording anything from a frame that is not {@link Frame#confirmed}. */
     public void markUnconfirmed() {
         confirmed = false;
@@ -98,6 +104,7 @@ public final class Peer {
         processId = heartbeat.processId();
         sequenceNumber = heartbeat.sequenceNumber();
         timestamp = heartbeat.timestamp();
+        generation = heartbeat.rollbackReport().generation();
         heardNanos = clock.getNowNanos();
         long sentNanos = clock.resolveTimestamp(heartbeat.echo().timestamp());
         if (sentNanos > contactNanos) {

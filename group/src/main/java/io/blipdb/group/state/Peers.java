@@ -92,7 +92,17 @@ public final class Peers {
 
     /** Returns false if the member's disk may have been rolled back. */
     public boolean isConfirmed(Peer peer) {
-        return peer.isLocal() ? replica.isConfirmed() : peer.hasReportedConfirmation();
+        return (peer.isLocal() ? replica.isConfirmed() : peer.hasReportedConfirmation()) && !isGenerationOutdated(peer);
+    }
+
+    public long getGeneration(Peer peer) {
+        return peer.isLocal() ? replica.getGeneration() : peer.getReportedGeneration();
+    }
+
+    /** Returns whether the log proves that the member's disk was rolled back, whatever its witness says. */
+    public boolean isGenerationOutdated(Peer peer) {
+        long incarnation = peer.isLocal() ? replica.getIncarnation() : peer.getIncarnation();
+        return getGeneration(peer) < replica.getMembership().evidence().getGeneration(peer.getId(), incarnation);
     }
 
     public boolean isQuorum(Predicate<Peer> condition) {

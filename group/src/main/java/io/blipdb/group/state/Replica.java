@@ -57,6 +57,10 @@ public final class Replica {
         return metadata.incarnation();
     }
 
+    public long getGeneration() {
+        return metadata.generation();
+    }
+
     public long getPromisedEpoch() {
         return metadata.promisedEpoch();
     }
@@ -123,18 +127,18 @@ public final class Replica {
     /** Promises to acknowledge nothing more in epochs below {@code epoch}, which ends any role in them. */
     public void promiseEpoch(long epoch) {
         if (epoch > metadata.promisedEpoch()) {
-            writeMetadata(metadata.clusterId(), metadata.incarnation(), epoch);
+            writeMetadata(metadata.clusterId(), metadata.incarnation(), epoch, metadata.generation());
             abandonClaim();
         }
     }
 
     public void assignClusterId(long clusterId) {
-        writeMetadata(clusterId, metadata.incarnation(), metadata.promisedEpoch());
+        writeMetadata(clusterId, metadata.incarnation(), metadata.promisedEpoch(), metadata.generation());
     }
 
     /** Gives up the vote of the current incarnation. The new one has reported nothing, so it is confirmed. */
     public void assignIncarnation(long incarnation) {
-        writeMetadata(metadata.clusterId(), incarnation, metadata.promisedEpoch());
+        writeMetadata(metadata.clusterId(), incarnation, metadata.promisedEpoch(), Metadata.FIRST_GENERATION);
         durability.announceIncarnation(incarnation);
         abandonClaim();
     }
@@ -220,6 +224,10 @@ public final class Replica {
         }
     }
 
+    void assignGeneration(long generation) {
+        writeMetadata(metadata.clusterId(), metadata.incarnation(), metadata.promisedEpoch(), generation);
+    }
+
     /** Adds the membership entries found at start, in a scan that was complete only after {@code gapEndSeqno}. */
     void restoreHistory(List<LogEntry> membershipEntries, long gapEndSeqno) {
         membershipEntries.stream()
@@ -242,8 +250,8 @@ public final class Replica {
         }
     }
 
-    private void writeMetadata(long clusterId, long incarnation, long promisedEpoch) {
-        metadata = new Metadata(clusterId, metadata.memberId(), incarnation, promisedEpoch);
+    private void writeMetadata(long clusterId, long incarnation, long promisedEpoch, long generation) {
+        metadata = new Metadata(clusterId, metadata.memberId(), incarnation, promisedEpoch, generation);
         log.writeMetadata(metadata.encode());
         durability.markDirty();
     }

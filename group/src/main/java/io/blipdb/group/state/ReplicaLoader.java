@@ -28,6 +28,9 @@ final class ReplicaLoader {
     /** A forced recovery keeps these bits of the cluster id, since a store may still be replaying the old history. */
     private static final long LINEAGE_MASK = (1L << 30) - 1;
 
+    /** Steps are random, so that two starts from one volume snapshot get different generations. */
+    private static final long MAX_GENERATION_STEP = 1L << 32;
+
     private final GroupConfig config;
     private final Log log;
     private final Witness witness;
@@ -74,7 +77,7 @@ final class ReplicaLoader {
             return null;
         }
         if (state.nextIncarnation() == incarnation) {
-            return new Witness.State(incarnation, true, 0, LogPosition.ZERO, LogPosition.ZERO, 0);
+            return new Witness.State(incarnation, Metadata.FIRST_GENERATION, 0, LogPosition.ZERO, LogPosition.ZERO, 0);
         }
         return state.incarnation() == incarnation ? state : null;
     }
@@ -85,8 +88,10 @@ final class ReplicaLoader {
         boolean rolledBack =
                 witnessed != null && replica.isOlderThan(witnessed.promisedEpoch(), witnessed.acknowledged());
         if (recovery.verdict() == LogRecovery.Verdict.INTACT && !rolledBack) {
-            if (witnessed != null && witnessed.confirmed()) {
+            if (witnessed != null && witnessed.confirmedGeneration() == replica.getGeneration()) {
                 replica.confirmDisk();
+            } else {
+                replica.assignGeneration(replica.getGeneration() + 1 + idGenerator.getAsLong() % MAX_GENERATION_STEP);
             }
             return;
         }

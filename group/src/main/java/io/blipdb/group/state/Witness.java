@@ -22,20 +22,20 @@ public interface Witness {
     /**
      * What the member may have reported.
      *
-     * @param confirmed whether the incarnation was known to have forgotten nothing
+     * @param confirmedGeneration the disk's generation if the incarnation was known to have forgotten nothing, or 0
      * @param nextIncarnation an incarnation that may be on disk but has reported nothing yet, or 0
      */
     record State(
             long incarnation,
-            boolean confirmed,
+            long confirmedGeneration,
             long promisedEpoch,
             LogPosition acknowledged,
             LogPosition committed,
             long nextIncarnation) {
-        static final State EMPTY = new State(0, false, 0, LogPosition.ZERO, LogPosition.ZERO, 0);
+        static final State EMPTY = new State(0, 0, 0, LogPosition.ZERO, LogPosition.ZERO, 0);
 
         State withNextIncarnation(long next) {
-            return new State(incarnation, confirmed, promisedEpoch, acknowledged, committed, next);
+            return new State(incarnation, confirmedGeneration, promisedEpoch, acknowledged, committed, next);
         }
     }
 

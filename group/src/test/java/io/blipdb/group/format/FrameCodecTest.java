@@ -34,7 +34,8 @@ class FrameCodecTest {
             11,
             new VersionRange(12, 200));
     private static final List<Message> MESSAGES = List.of(
-            new Message.Heartbeat(1, 2, 3, STATUS, new Message.Echo(4, 5, true, 6, POSITION)),
+            new Message.Heartbeat(
+                    1, 2, 3, STATUS, new Message.Echo(4, 5, true, 6, POSITION), Message.RollbackReport.NONE),
             new Message.Acknowledgement(POSITION),
             new Message.Submission(1, 2, 3, true, List.of(FRAGMENT, FRAGMENT)),
             new Message.SubmissionReply(1, 2, 3, 4, true),
@@ -58,6 +59,16 @@ class FrameCodecTest {
                     .usingRecursiveComparison()
                     .isEqualTo(frame);
         }
+    }
+
+    @Test
+    void rollbackReportSurvivesARoundTrip() {
+        var echo = new Message.Echo(4, 5, true, 6, POSITION);
+        Frame frame = new Frame(
+                11, 12, true, new Message.Heartbeat(1, 2, 3, STATUS, echo, new Message.RollbackReport(7, POSITION)));
+
+        assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
+                .isEqualTo(frame);
     }
 
     @Test

@@ -65,6 +65,20 @@ class CatchUpTest {
         assertThat(listSourceIdsWithin(105)).hasSize(1);
     }
 
+    @Test
+    void blipOfTheOnlyPeerThatRetainsTheNextEntryCausesNoFullCopy() {
+        commitAtPeers(100);
+        member.getState(SEQUENCER_ID).firstSeqno = 50;
+        member.runForMillis(50, catchUp::advanceState);
+        member.getState(2).isSilent = true;
+
+        member.runForMillis(8000, catchUp::advanceState);
+        assertThat(catchUp.isBeyondRetention()).isFalse();
+
+        member.runForMillis(4000, catchUp::advanceState);
+        assertThat(catchUp.isBeyondRetention()).isTrue();
+    }
+
     private void commitAtPeers(long seqno) {
         member.updateRemotes(state -> state.last = new LogPosition(member.replica.getPromisedEpoch(), seqno));
     }

@@ -16,7 +16,7 @@ class MappedWitnessTest {
         Witness witness = new MappedWitness(file);
         assertThat(witness.readState()).isNull();
         for (int index = 0; index < 3; index++) {
-            var state = new Witness.State(1, index % 2 == 0, 2, new LogPosition(3, index), new LogPosition(4, 5), 6);
+            var state = new Witness.State(1, index, 2, new LogPosition(3, index), new LogPosition(4, 5), 6);
             witness.writeState(state);
 
             assertThat(new MappedWitness(file).readState()).isEqualTo(state);

@@ -49,6 +49,7 @@ public final class TestMember implements Transport {
         public boolean isSilent;
         public long promisedEpoch;
         public long unreachableMask;
+        public long firstSeqno = 1;
         public LogPosition last = LogPosition.ZERO;
     }
 
@@ -193,7 +194,7 @@ public final class TestMember implements Transport {
                 true,
                 state.promisedEpoch,
                 state.promisedEpoch,
-                1,
+                state.firstSeqno,
                 state.last,
                 state.last,
                 state.last,
@@ -204,6 +205,7 @@ public final class TestMember implements Transport {
         var echo = new Message.Echo(context.clock().createTimestamp(), 0, true, 0, LogPosition.ZERO);
         context.peers()
                 .resolvePeer(memberId, getIncarnation(memberId))
-                .recordHeartbeat(new Message.Heartbeat(1, ++sequenceNumber, 0, status, echo), true);
+                .recordHeartbeat(
+                        new Message.Heartbeat(1, ++sequenceNumber, 0, status, echo, Message.RollbackReport.NONE), true);
     }
 }

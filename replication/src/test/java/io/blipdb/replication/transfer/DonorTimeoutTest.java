@@ -1,7 +1,5 @@
 package io.blipdb.replication.fullcopy;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.GroupStatus.MemberStatus;
@@ -9,6 +7,7 @@ import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,7 +1,5 @@
 package io.blipdb.server.config;
 
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one relocatable directory of configuration and credentials for each member. */
@@ -64,7 +63,8 @@ public final class ConfigGenerator {
         // The newcomer dials the current members, so it must know at least one.
         List<MemberConfig> listedMembers = members.size() > 1
                 ? members
-                : Stream.concat(membersFile.readMembers().stream(), Stream.of(added)).toList();
+                : Stream.concat(membersFile.readMembers().stream(), Stream.of(added))
+                        .toList();
         ConfigReader.validateMembers(listedMembers);
         checkAbsent(outputDirectory, added);
         // The files of the existing members are about to have an outdated member list.

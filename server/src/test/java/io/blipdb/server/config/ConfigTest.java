@@ -142,7 +142,8 @@ class ConfigTest {
 
         MemberConfig added = ConfigGenerator.generateMember(output, "d=host", "a");
 
-        assertThat(ConfigReader.readConfig(ConfigGenerator.getConfigFile(output, "d")).members())
+        assertThat(ConfigReader.readConfig(ConfigGenerator.getConfigFile(output, "d"))
+                        .members())
                 .containsExactly(MEMBERS.getFirst(), added);
         assertThat(ConfigGenerator.readMembers(output)).containsExactly(added);
     }

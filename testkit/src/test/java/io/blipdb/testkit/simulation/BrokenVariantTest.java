@@ -247,8 +247,13 @@ class BrokenVariantTest {
                     witnessesByNode.getOrDefault(node, Witness.NONE).readState();
             witnessesByNode.put(node, witness);
             if (previous != null) {
-                witness.writeState(
-                        new Witness.State(previous.incarnation(), true, 0, LogPosition.ZERO, LogPosition.ZERO, 0));
+                witness.writeState(new Witness.State(
+                        previous.incarnation(),
+                        previous.confirmedGeneration(),
+                        0,
+                        LogPosition.ZERO,
+                        LogPosition.ZERO,
+                        0));
             }
             return witness;
         }

@@ -191,7 +191,7 @@ class SimulatedRecoveryTest {
     }
 
     /** Grows one member to three, and gives the stopped founder its first file and disk but no witness. */
-    private static SimulatedNode rollBackFounderOfGrownCluster(ScriptedCluster test, boolean isFileCopy) {
+    static SimulatedNode rollBackFounderOfGrownCluster(ScriptedCluster test, boolean isFileCopy) {
         SimulatedNode founder = test.cluster.getNode(0);
         NodeStorage storage = founder.getStorage();
         NodeStorage snapshot = isFileCopy ? storage.copyFiles(test.scheduler.getRandom()) : storage.snapshotVolume();

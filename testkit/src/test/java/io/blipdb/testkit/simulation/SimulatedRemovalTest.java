@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,46 @@ class SimulatedRemovalTest {
 
             assertThat(test.cluster.getNode(0).getStatus().waitingReason()).startsWith("waiting for node1, node2,");
         }
+    }
+
+    @Test
+    void soleMemberServesUntilItsReplacementVotesAndCanUndoTheChange() {
+        try (var test = new ScriptedCluster(1)) {
+            List<Member> members = test.cluster.findConfiguredMembers();
+            startReplacement(test, 0);
+            assertThat(test.cluster.getNode(0).isPrimary()).isTrue();
+
+            test.cluster.getNode(1).kill();
+            assertThat(changeMembers(test, members)).isCompleted();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void memberThatRebootsDuringItsReplacementRegainsItsVote() {
+        try (var test = new ScriptedCluster(3)) {
+            startReplacement(test, 2);
+            test.cluster.getNode(2).losePower();
+            test.cluster.startNode(test.cluster.getNode(2));
+            test.runForMillis(3000);
+
+            test.getNodes(1, 3).forEach(SimulatedNode::kill);
+            test.verifyRecovery();
+        }
+    }
+
+    /** The newcomer answers, but its disk is stalled, so it never gets its vote. */
+    private static void startReplacement(ScriptedCluster test, int replacedId) {
+        List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+        Member added = test.cluster.addNode(1);
+        members.remove(replacedId);
+        members.add(added);
+        test.simulation.startAllNodes();
+        test.runForMillis(500);
+        ProcessFaults.stallDevice(test.cluster.getNode(added.id()).getLogDevice());
+        test.cluster.changeMembers(test.cluster.getNode(0), members);
+        test.runForMillis(3000);
+        assertThat(test.cluster.findConfiguredMembers()).isEqualTo(members);
     }
 
     private static void removeLastMember(ScriptedCluster test) {

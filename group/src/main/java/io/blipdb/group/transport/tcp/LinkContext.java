@@ -1,12 +1,11 @@
 package io.blipdb.group.transport.tcp;
 
-import java.util.function.ObjIntConsumer;
-
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkListener;
 import io.blipdb.group.transport.repair.RepairSocket;
 import io.netty.bootstrap.Bootstrap;
 import java.util.concurrent.Executor;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**

@@ -1,9 +1,5 @@
 package io.blipdb.group.transport.tcp;
 
-import java.util.HashMap;
-
-import java.util.Map;
-
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.group.VersionRange;
@@ -22,7 +18,9 @@ import io.netty.channel.ServerChannel;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.blipdb.group.transport.tcp;
 
-import java.util.stream.Stream;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.blipdb.group.transport.PeerAddress;
@@ -27,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Connections for full copies, on a thread of their own. On the protocol's connections, chunks would delay entries and
@@ -110,7 +109,9 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     /** Starts sending on {@code connection}, and returns the id of the member that {@code subject} names, if any. */
     OptionalInt registerConnection(TransferConnection connection, String subject) {
         OptionalInt memberId = Stream.concat(
-                        peers.stream().filter(peer -> subject.equals("CN=" + peer.name())).map(PeerAddress::memberId),
+                        peers.stream()
+                                .filter(peer -> subject.equals("CN=" + peer.name()))
+                                .map(PeerAddress::memberId),
                         Stream.ofNullable(unlistedIdsBySubject.get(subject)))
                 .mapToInt(Integer::intValue)
                 .findFirst();

@@ -87,6 +87,11 @@ public final class SimulatedNode {
         return witness;
     }
 
+    /** Moves the volume of the stopped node to a machine on which it ran earlier, and which has not rebooted since. */
+    public void replaceWitness(Witness earlierWitness) {
+        witness = earlierWitness;
+    }
+
     /** Kills the process. The page cache survives. */
     public void kill() {
         processGate.terminate();

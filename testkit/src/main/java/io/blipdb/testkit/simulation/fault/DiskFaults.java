@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.state.Witness;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
@@ -27,6 +28,7 @@ final class DiskFaults {
     private final SimulatedCluster cluster;
     private final FailureBudget budget;
     private final RandomGenerator random;
+    private boolean hasMovedVolume;
 
     DiskFaults(SimulatedCluster cluster, FailureBudget budget) {
         this.cluster = cluster;
@@ -49,6 +51,7 @@ final class DiskFaults {
                 new Fault("rolled-back volume", node -> rollBackLater(List.of(node), List.of(node))),
                 new Fault("rolled-back volume in an outage", node -> rollBackLater(List.of(node), cluster.getNodes())),
                 new Fault("rolled-back minority in an outage", _ -> rollBackMinorityLater()),
+                new Fault("rolled-back volume with a stale witness", this::moveVolumeAndReturnLater),
                 new Fault("empty disks in an outage", _ -> emptyDisksInOutage()),
                 new Fault("all directories moved", _ -> moveAllDirectories()));
     }
@@ -109,6 +112,30 @@ final class DiskFaults {
                 }
             });
             startHoldersLast(stoppedNodes, holders);
+        };
+    }
+
+    /** The volume runs on another machine, and returns to the first one in its earlier state. One is tolerated. */
+    private Runnable moveVolumeAndReturnLater(SimulatedNode node) {
+        if (hasMovedVolume) {
+            return Fault.NO_REPAIR;
+        }
+        hasMovedVolume = true;
+        node.kill();
+        Witness firstWitness = node.getWitness();
+        NodeStorage snapshot = node.getStorage().snapshotVolume();
+        node.losePower();
+        cluster.startNode(node);
+        return () -> {
+            if (budget.toleratesOldCopyOf(node.getId())) {
+                Set<SimulatedNode> holders = findHolders(cluster.getNodes());
+                holders.remove(node);
+                cluster.getNodes().forEach(SimulatedNode::kill);
+                cluster.getContext().trace().recordEvent("volume returned to a stale witness", node);
+                node.replaceStorage(snapshot);
+                node.replaceWitness(firstWitness);
+                startHoldersLast(cluster.getNodes(), holders);
+            }
         };
     }
 

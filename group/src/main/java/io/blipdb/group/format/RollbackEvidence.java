@@ -1,0 +1,62 @@
+package io.blipdb.group.format;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * What a {@link Membership} records to expose rollbacks after the entries themselves are discarded and every process
+ * has restarted. It is empty below cluster version 4.
+ *
+ * @param generations the voters' {@link Metadata#generation}, where that is not the first
+ * @param epochStarts the earliest known committed positions of the last epochs, in ascending order
+ */
+public record RollbackEvidence(List<DiskGeneration> generations, List<LogPosition> epochStarts) {
+    public static final RollbackEvidence EMPTY = new RollbackEvidence(List.of(), List.of());
+
+    /** The membership is part of every delivery position, so its size is bounded. */
+    public static final int MAX_EPOCH_COUNT = 32;
+
+    private static final int GENERATION_BYTES = 1 + 2 * Long.BYTES;
+
+    /** The highest generation that one incarnation of a member has reported. */
+    public record DiskGeneration(int memberId, long incarnation, long generation) {}
+
+    public long getGeneration(int memberId, long incarnation) {
+        for (DiskGeneration recorded : generations) {
+            if (recorded.memberId() == memberId && recorded.incarnation() == incarnation) {
+                return recorded.generation();
+            }
+        }
+        return Metadata.FIRST_GENERATION;
+    }
+
+    /** Returns a position that proves that the history lacks {@code committed}, or {@link LogPosition#ZERO}. */
+    public LogPosition findContradiction(LogPosition committed) {
+        for (LogPosition start : epochStarts) {
+            if (start.contradicts(committed)) {
+                return start;
+            }
+        }
+        return LogPosition.ZERO;
+    }
+
+    int getSizeBytes() {
+        return 2 * Integer.BYTES + generations.size() * GENERATION_BYTES + epochStarts.size() * LogPosition.SIZE_BYTES;
+    }
+
+    void writeTo(ByteBuffer target) {
+        Buffers.writeList(
+                target,
+                generations,
+                recorded -> target.put((byte) recorded.memberId())
+                        .putLong(recorded.incarnation())
+                        .putLong(recorded.generation()));
+        Buffers.writeList(target, epochStarts, start -> start.writeTo(target));
+    }
+
+    static RollbackEvidence readFrom(ByteBuffer source) {
+        return new RollbackEvidence(
+                Buffers.readList(source, () -> new DiskGeneration(source.get(), source.getLong(), source.getLong())),
+                Buffers.readList(source, () -> LogPosition.readFrom(source)));
+    }
+}
