@@ -81,9 +81,9 @@ final class DefinitionCheck {
         }
     }
 
-    /** MariaDB keeps the bytes of the members, and so changes their text. */
+    /** The source keeps the bytes of the members, and so changes their text. */
     private void checkMembers(AlterAction action) {
-        if (action instanceof AlterAction.ConvertCharacterSet conversion && settings.isMariaDb()) {
+        if (action instanceof AlterAction.ConvertCharacterSet conversion) {
             CharacterSet target = CharacterSet.forName(conversion.characterSet());
             for (Column column : table.getDeclaredColumns()) {
                 CharacterSet current = column.type().collation().getCharacterSet();
@@ -128,8 +128,26 @@ final class DefinitionCheck {
                 throw createError(column.name(), "computing a nondeterministic default");
             }
             checkExpression(column, defaultValue);
-        } else if (defaultValue != null && resolveType(column).isTemporal()) {
-            checkTemporalDefault(column, defaultValue);
+        } else if (defaultValue != null && !defaultValue.expression().equals(ExpressionNode.Literal.NULL)) {
+            checkLiteralDefault(column, defaultValue);
+        }
+    }
+
+    private void checkLiteralDefault(ColumnDefinition column, StoredExpression value) {
+        SqlType type = resolveType(column);
+        // Without strict mode, MySQL accepts and ignores an empty default. Those of MariaDB have become expressions.
+        if (type.isLargeObject() && !Boolean.FALSE.equals(column.nullable())) {
+            throw createError(column.name(), "storing a default that MySQL ignores");
+        }
+        SqlType literalType =
+                TableExpressions.bindNode(value.expression(), List.of()).type();
+        if (!literalType.isString()
+                && !literalType.isInteger()
+                && EqualConversions.findEqualValues(literalType, type).equals(EqualConversions.NO_VALUES)) {
+            throw createError(column.name(), "storing a default of type " + literalType.getName());
+        }
+        if (type.isTemporal()) {
+            checkTemporalDefault(column, value);
         }
     }
 
@@ -201,7 +219,9 @@ final class DefinitionCheck {
         columns.addAll(table.getColumns());
         SqlType from = TableExpressions.bindText(expression.text(), columns).type();
         SqlType to = resolveType(column);
-        if (!EqualConversions.findEqualValues(from, to).equals(EqualConversions.ALL_VALUES)) {
+        // The number of fractional digits in the text of a computed number differs.
+        if ((to.isString() && from.kind() == TypeKind.DECIMAL)
+                || !EqualConversions.findEqualValues(from, to).equals(EqualConversions.ALL_VALUES)) {
             throw createError(
                     column.name(), "storing an expression of type %s as %s".formatted(from.getName(), to.getName()));
         }

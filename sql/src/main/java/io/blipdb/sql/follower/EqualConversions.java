@@ -46,8 +46,16 @@ final class EqualConversions {
         }
         if (to.isTemporal()) {
             return (from.hasDate() && to.hasDate()) || from.kind() == to.kind()
-                    ? value -> fitsPrecision(value, to)
+                    ? value -> roundsDown(value, to)
                     : NO_VALUES;
+        }
+        if (from.hasMembers() && to.isInteger()) {
+            // An empty text can be the number 0 or a member.
+            return value -> !value.equals("");
+        }
+        if (to.isScaledFloat() && from.kind() == to.kind() && from.scale() > to.scale()) {
+            // The source changes only the definition, and so does not round.
+            return NO_VALUES;
         }
         if (to.isInteger() || to.kind() == TypeKind.BIT) {
             return selectAllIf(
@@ -80,15 +88,16 @@ final class EqualConversions {
         return true;
     }
 
-    /** MySQL rounds a fraction that MariaDB truncates. */
-    private static boolean fitsPrecision(Object value, SqlType to) {
+    /** MySQL rounds a fraction that MariaDB truncates, so they agree on one that rounds down. */
+    private static boolean roundsDown(Object value, SqlType to) {
         int nanos = switch (value) {
             case TemporalAccessor moment
             when moment.isSupported(ChronoField.NANO_OF_SECOND) -> moment.get(ChronoField.NANO_OF_SECOND);
-            case Duration time -> time.toNanosPart();
+            case Duration time -> time.abs().toNanosPart();
             default -> 0;
         };
-        return nanos % IntMath.pow(10, 9 - to.scale()) == 0;
+        int unitNanos = IntMath.pow(10, 9 - to.scale());
+        return nanos % unitNanos < unitNanos / 2;
     }
 
     private static boolean isText(SqlType type) {

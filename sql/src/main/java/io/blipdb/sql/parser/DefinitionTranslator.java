@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
 import io.blipdb.sql.parser.TokenCursor.TextRange;
+import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -101,6 +102,10 @@ final class DefinitionTranslator {
         }
         ForeignKeyDefinition reference = findNode(ForeignKeyDefinition.class, nameEnd, end);
         if (reference != null) {
+            if (statement instanceof SchemaStatement.AlterTable alter
+                    && alter.actions().stream().anyMatch(AlterAction.Conditional.class::isInstance)) {
+                throw SqlException.unsupported("the REFERENCES of a column together with IF EXISTS or IF NOT EXISTS");
+            }
             moveReference(getRange(reference), quotedName, tokens, isInList);
         }
     }

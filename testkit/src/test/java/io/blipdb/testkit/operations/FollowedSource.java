@@ -19,12 +19,13 @@ final class FollowedSource implements AutoCloseable {
     private final LocalNode node;
     private final SourceServer source;
 
-    FollowedSource(Product product, Path directory, String... sourceOptions) throws Exception {
+    FollowedSource(Product product, Path directory, String systemTimeZone) throws Exception {
         try {
             LocalCluster cluster = closer.register(Operator.createCluster(directory.resolve("cluster"), 1));
             cluster.start();
             node = cluster.getNode("node1");
-            source = new SourceServer(product, directory.resolve("source"), sourceOptions);
+            source = new SourceServer(
+                    product, directory.resolve("source"), systemTimeZone, List.of("--binlog-row-metadata=FULL"));
             closer.register(source::close);
             executeSql(
                     node,

@@ -3,6 +3,7 @@ package io.blipdb.testkit.operations;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements and events that mean something else on a followed server than on BlipDB give equal rows, or a stop. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -40,7 +42,8 @@ class SourceDialectTest {
         for (Product product : Product.values()) {
             PAIRS.put(
                     product,
-                    new FollowedSource(product, directory.resolve(product.name()), "--binlog-row-metadata=FULL"));
+                    new FollowedSource(
+                            product, directory.resolve(product.name()), product == Product.MARIADB ? "JST-9" : "UTC"));
         }
     }
 
@@ -150,6 +153,33 @@ class SourceDialectTest {
         assertThat(executeSql(followed.getNode(), "SELECT user FROM mysql.user"))
                 .contains("root")
                 .doesNotContain("leaver");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LOCK TABLES t READ", "FLUSH TABLES WITH READ LOCK"})
+    void rowsWaitForALock(String lockStatement) throws Exception {
+        createDatabase(Product.MARIADB);
+        assertThat(applyScript("CREATE TABLE t (id INT PRIMARY KEY)")).isEmpty();
+        try (Connection holder = Operator.openConnection(followed.getNode())) {
+            Operator.executeScript(holder, "USE " + database + "; " + lockStatement);
+            executeOnSource("INSERT INTO t VALUES (1)");
+            Thread.sleep(500);
+            assertThat(executeSql(holder, "SELECT * FROM t")).isEmpty();
+        }
+
+        assertThat(applyScript("DO 0")).isEmpty();
+        assertEqualTable();
+    }
+
+    @Test
+    void twoPhaseAlterThatFailsIsNotApplied() throws Exception {
+        createDatabase(Product.MARIADB);
+        executeOnSource("CREATE TABLE t (a INT); INSERT INTO t VALUES (1), (1)");
+        assertThatThrownBy(() -> executeOnSource("SET binlog_alter_two_phase = 1; ALTER TABLE t ADD UNIQUE (a)"))
+                .hasMessageContaining("Duplicate entry");
+
+        assertThat(applyScript("INSERT INTO t VALUES (1)")).isEmpty();
+        assertEqualTable();
     }
 
     @Test

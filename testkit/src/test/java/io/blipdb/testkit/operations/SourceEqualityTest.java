@@ -37,7 +37,7 @@ class SourceEqualityTest {
         var generator = new ReplicationScenarios(product, SEED);
         List<String> failures = new ArrayList<>();
         int alterStopCount = 0;
-        try (var followed = new FollowedSource(product, directory, "--binlog-row-metadata=FULL");
+        try (var followed = new FollowedSource(product, directory, "UTC");
                 Connection source = followed.getSource().openConnection();
                 Connection replica = Operator.openConnection(followed.getNode())) {
             Operator.executeScript(source, "CREATE DATABASE shop; USE shop");

@@ -28,17 +28,24 @@ final class SourceServer implements AutoCloseable {
     }
 
     private final Product product;
+    private final String systemTimeZone;
     private final int port;
     private final Path logFile;
     private final List<String> command;
     private Process process;
 
     SourceServer(Product product, Path directory, String... extraOptions) throws Exception {
+        this(product, directory, "UTC", List.of(extraOptions));
+    }
+
+    /** {@code systemTimeZone} is the value of the environment variable TZ. */
+    SourceServer(Product product, Path directory, String systemTimeZone, List<String> extraOptions) throws Exception {
+        this.systemTimeZone = systemTimeZone;
         this.product = product;
         port = FreePorts.findPort();
         logFile = Files.createDirectories(directory).resolve("server.log");
         String user = System.getProperty("user.name");
-        if (user.equals("root") && List.of(extraOptions).contains("--wsrep-on")) {
+        if (user.equals("root") && extraOptions.contains("--wsrep-on")) {
             // The rsync daemon of a state transfer cannot write as root.
             user = "mysql";
             Files.setOwner(
@@ -50,6 +57,8 @@ final class SourceServer implements AutoCloseable {
                 "--no-defaults",
                 "--user=" + user,
                 "--datadir=" + directory.resolve("data"),
+                // A MariaDB that starts deletes the temporary tables of every server that shares its directory.
+                "--tmpdir=" + directory,
                 "--innodb-flush-method=nosync",
                 "--innodb-flush-log-at-trx-commit=0");
         String mysqld = Operator.HOME.resolve("build/tools/mysql/bin/mysqld").toString();
@@ -79,7 +88,7 @@ final class SourceServer implements AutoCloseable {
                         isMySql
                                 ? List.of("--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency")
                                 : List.<String>of(),
-                        List.of(extraOptions))
+                        extraOptions)
                 .flatMap(List::stream)
                 .toList();
         process = startProcess();
@@ -183,8 +192,9 @@ final class SourceServer implements AutoCloseable {
     }
 
     private Process startProcess() throws Exception {
-        Process started = new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        var builder = new ProcessBuilder(command);
+        builder.environment().put("TZ", systemTimeZone);
+        Process started = builder.redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
         try {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.write;
 
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -11,6 +12,7 @@ import io.blipdb.sql.binlog.RowEvent;
 import io.blipdb.sql.binlog.SourceColumn;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.IndexPart;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
@@ -57,7 +59,7 @@ final class RowEventTarget {
         positions = IntStream.range(0, columns.size())
                 .filter(position -> !columns.get(position).isHidden())
                 .toArray();
-        if (positions.length != tableMap.getColumnTypes().length) {
+        if (positions.length != tableMap.getColumnTypes().length && !endsWithHashColumns()) {
             throw new SqlException(
                     ErrorCode.REPLICA_CONVERSION_FAILED,
                     "Table %s has %d columns here, but %d on the source"
@@ -69,6 +71,17 @@ final class RowEventTarget {
                     return new SourceColumn(tableMap, index, column.name(), column.type());
                 })
                 .toList();
+    }
+
+    /** MariaDB ends a row with a hidden BIGINT for each long unique key, which holds the hash of the key's value. */
+    private boolean endsWithHashColumns() {
+        byte[] types = tableMap.getColumnTypes();
+        long longKeyCount = table.getIndexes().stream()
+                .filter(index -> IndexPart.isLongKey(index.parts(), table.getColumns()))
+                .count();
+        return types.length == positions.length + longKeyCount
+                && IntStream.range(positions.length, types.length)
+                        .allMatch(index -> types[index] == ColumnType.LONGLONG.getCode());
     }
 
     boolean matchesTableMap(TableMapEventData other) {
@@ -88,12 +101,14 @@ final class RowEventTarget {
     }
 
     void applyEvent(RowEvent event, @Nullable IdGenerator ids, WriteContext context) {
+        BitSet beforeColumns = event.beforeColumns().get(0, positions.length);
+        BitSet afterColumns = event.afterColumns().get(0, positions.length);
         for (RowEvent.Change change : event.changes()) {
             context.getStatement().countExaminedRow();
             // MariaDB logs the new state of a sequence as an insert. Its empty before-image matches the only row.
             StoredRow oldRow = event.kind() == RowEvent.Kind.INSERT && !isSequence
                     ? null
-                    : lockRow(event.beforeColumns(), change.before(), context);
+                    : lockRow(beforeColumns, change.before(), context);
             if (oldRow != null && event.kind() == RowEvent.Kind.DELETE) {
                 writer.deleteRow(oldRow, context);
                 continue;
@@ -101,9 +116,9 @@ final class RowEventTarget {
             context.startRow(oldRow == null ? WriteContext.RowOrigin.SINGLE_INSERT : WriteContext.RowOrigin.UPDATE, 1);
             @Nullable
             Object[] row = oldRow == null ? createEmptyRow() : oldRow.values().clone();
-            copyImage(event.afterColumns(), change.after(), row);
+            copyImage(afterColumns, change.after(), row);
             if (oldRow == null) {
-                fillDefaults(event.afterColumns(), row, context);
+                fillDefaults(afterColumns, row, context);
             }
             // The source computed its stored values under the settings of a session, such as its time zone.
             writer.getRules()
@@ -111,7 +126,7 @@ final class RowEventTarget {
                             row,
                             context,
                             column -> isStored(column.getColumn())
-                                    && (oldRow != null || containsColumn(event.afterColumns(), column.getPosition())));
+                                    && (oldRow != null || containsColumn(afterColumns, column.getPosition())));
             if (oldRow != null) {
                 writer.updateRow(oldRow, row, context);
             } else {
