@@ -336,6 +336,17 @@ class RouterFailoverTest {
         assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1")).isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void commitThatOnlyReleasesALockSucceeds(Fault fault) throws Exception {
+        client.execute("BEGIN; SELECT sold FROM event WHERE id = 1 FOR UPDATE");
+        startFault(fault);
+        client.execute("COMMIT");
+
+        endFaults(fault);
+        assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1 FOR UPDATE NOWAIT")).isEqualTo("0");
+    }
+
     @Test
     void routerThatIsSilentForTheEvictionTimeoutLosesALockToAWaiter() throws Exception {
         client.execute("BEGIN; SELECT sold FROM event WHERE id = 1 FOR UPDATE");

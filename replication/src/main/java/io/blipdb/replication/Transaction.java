@@ -250,7 +250,10 @@ public interface Transaction extends AutoCloseable {
         return commit(null);
     }
 
-    /** Commits only while the stream of {@code tag} is not fenced, and otherwise fails with OUTCOME_UNKNOWN. */
+    /**
+     * Commits only while the stream of {@code tag} is not fenced, and otherwise fails with OUTCOME_UNKNOWN. A tag is
+     * recorded also without writes.
+     */
     CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag);
 
     /** Like {@link #close}. The future completes, never exceptionally, once every node would find the locks free. */
@@ -279,7 +282,7 @@ public interface Transaction extends AutoCloseable {
     /** Returns the id in a {@link LockWait}, or 0 before the first lock or write. On another thread it may be outdated. */
     long getLockId();
 
-    /** Makes the transaction's end keep its locks for as long as a later attempt may need to take them over. */
+    /** Makes the transaction's end keep its locks until a later attempt takes them over, or for the eviction timeout. */
     void prepareMove();
 
     /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. It precedes the first statement. */

@@ -46,6 +46,11 @@ public final class ReplicatedTransaction implements Transaction {
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
             Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID),
             ColumnMask.ALL);
+
+    /** A writeset needs at least one access. */
+    private static final Access UNWRITTEN_KEY_READ =
+            Access.ofKey(AccessKind.READ, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
+
     private static final Savepoint NO_WRITES = new Savepoint(0);
     static final CompletableFuture<@Nullable Void> COMPLETED = CompletableFuture.<@Nullable Void>completedFuture(null);
 
@@ -455,7 +460,7 @@ public final class ReplicatedTransaction implements Transaction {
             close();
             return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
         }
-        if (!hasWrites()) {
+        if (!hasWrites() && tag == null) {
             return releaseLocksAndClose();
         }
         if (!services.appliedState().isPrimary()) {
@@ -464,10 +469,21 @@ public final class ReplicatedTransaction implements Transaction {
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         endLastStatement();
+        if (!hasWrites()) {
+            discardReads();
+        }
         ended = true;
         commit = new TransactionCommit(
                 services, getData(), settings.getLockOwner(), tag, addsData, keepsLocksAfterFailedCommit);
         return commit.submit(requireNonNull(snapshot.detach()), snapshot.getExecutor());
+    }
+
+    /** Leaves a writeset that cannot conflict, and only records its tag and releases the locks. */
+    private void discardReads() {
+        getData().releaseResources();
+        data = null;
+        snapshot.moveToLatest();
+        getData().getTable().addAccess(UNWRITTEN_KEY_READ);
     }
 
     @Override
