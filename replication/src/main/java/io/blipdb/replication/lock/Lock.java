@@ -31,12 +31,8 @@ final class Lock {
     /** Where it is in the {@link HashedLocks}. */
     int bucketIndex;
 
-    // Where it is in the {@link OrderedLocks}. A lock on a single key has no end.
-    @Nullable
-    LockBounds bounds;
-
-    LockBounds.@Nullable Bound start;
-    LockBounds.@Nullable Bound end;
+    /** Where a lock on a single key is in the {@link OrderedLocks}. */
+    LockBounds.@Nullable Bound bound;
 
     Lock(LockHolder holder, Access access, long rank, long arrivalNumber) {
         this.holder = holder;
@@ -44,15 +40,6 @@ final class Lock {
         this.mode = RowLockMode.of(access);
         this.rank = rank;
         this.arrivalNumber = arrivalNumber;
-    }
-
-    void setBounds(
-            @Nullable LockBounds keyspaceBounds,
-            LockBounds.@Nullable Bound startBound,
-            LockBounds.@Nullable Bound endBound) {
-        bounds = keyspaceBounds;
-        start = startBound;
-        end = endBound;
     }
 
     /** {@code other} overlaps this lock. */

@@ -8,18 +8,17 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sorted keys at which the locks of one keyspace start or end: a B-tree of two levels, whose nodes hold 16 bytes of
+ * The sorted keys of one keyspace that have a lock of their own: a B-tree of two levels, whose nodes hold 16 bytes of
  * each key inline. The apply thread searches it for every writeset, with cold caches, where a {@code TreeMap} doubled
  * the cost of certification (journal/locks-in-the-log.md).
  */
 final class LockBounds {
     private static final int LEAF_CAPACITY = 32;
 
-    /** A key with the queue of the locks that cover it, and of those that cover what lies before the next bound. */
+    /** A key with the queue of its locks; see {@link QueueArrays}. */
     static final class Bound {
         final byte[] key;
-        Lock[] keyQueue;
-        Lock[] gapQueue;
+        Lock[] keyQueue = QueueArrays.NO_LOCKS;
 
         @Nullable
         Bound next;
@@ -27,10 +26,8 @@ final class LockBounds {
         private int useCount;
         private Leaf leaf;
 
-        private Bound(byte[] key, Lock[] queue, Leaf leaf) {
+        private Bound(byte[] key, Leaf leaf) {
             this.key = key;
-            this.keyQueue = queue;
-            this.gapQueue = queue;
             this.leaf = leaf;
         }
     }
@@ -111,13 +108,9 @@ final class LockBounds {
     LockBounds(int keyspaceId) {
         this.keyspaceId = keyspaceId;
         var first = new Leaf(new byte[0]);
-        head = new Bound(first.lowerKey, QueueArrays.NO_LOCKS, first);
+        head = new Bound(first.lowerKey, first);
         first.insertEntry(first.bounds, 0, head, 0, 0);
         root.insertEntry(root.leaves, 0, first, 0, 0);
-    }
-
-    int getKeyspaceId() {
-        return keyspaceId;
     }
 
     Bound getHead() {
@@ -134,7 +127,7 @@ final class LockBounds {
     /** Returns the queue of {@code key}. */
     Lock[] findQueue(byte[] key) {
         Position position = findPosition(key);
-        return position.boundIndex >= 0 ? getFloor(position).keyQueue : getFloor(position).gapQueue;
+        return position.boundIndex >= 0 ? getFloor(position).keyQueue : QueueArrays.NO_LOCKS;
     }
 
     /** Returns the last bound at or before {@code key}. */
@@ -149,7 +142,7 @@ final class LockBounds {
         if (position.boundIndex < 0) {
             Bound floor = bound;
             Leaf leaf = root.leaves[position.leafIndex];
-            bound = new Bound(key, floor.gapQueue, leaf);
+            bound = new Bound(key, leaf);
             bound.next = floor.next;
             floor.next = bound;
             leaf.insertEntry(leaf.bounds, ~position.boundIndex, bound, position.high, position.low);

@@ -74,7 +74,7 @@ final class LockQueues {
         }
     }
 
-    /** Returns whether a lock that overlaps {@code access} matches {@code predicate}, which may see a lock repeatedly. */
+    /** Returns whether a lock that overlaps {@code access} matches {@code predicate}. */
     boolean hasLock(Access access, Predicate<Lock> predicate) {
         if (isOrdered[getGroup(access)]) {
             return mayHaveLockInKeyspace(access) && orderedLocks.hasLock(access, predicate);
@@ -83,7 +83,21 @@ final class LockQueues {
         return access.end() == null && hashedLocks.hasLock(access.key(), predicate);
     }
 
-    /** Visits the locks that overlap {@code access}: for a single key once each, in {@link Lock#QUEUE_ORDER}. */
+    /** Like {@link #hasLock}, for the awaited locks that overlap {@code lock}. It must not be read optimistically. */
+    boolean hasWaiter(Lock lock, Predicate<Lock> predicate) {
+        return isOrdered[getGroup(lock.access)]
+                ? orderedLocks.hasWaiter(lock.access, predicate)
+                : hashedLocks.hasLock(lock.access.key(), other -> !other.isGranted && predicate.test(other));
+    }
+
+    /** Precedes the grant of the awaited {@code lock}. */
+    void removeWaiter(Lock lock) {
+        if (isOrdered[getGroup(lock.access)]) {
+            orderedLocks.removeWaiter(lock);
+        }
+    }
+
+    /** Visits the locks that overlap {@code access}, in no particular order. */
     void forEachLock(Access access, Consumer<Lock> visitor) {
         var _ = hasLock(access, lock -> {
             visitor.accept(lock);

@@ -112,9 +112,7 @@ final class LockTable {
     @Nullable
     Access findBlockingLock(LockHolder holder) {
         for (Lock granted : holder.grantedLocks) {
-            if (queues.hasLock(
-                    granted.access,
-                    lock -> !lock.isGranted && lock.holder.memberId != holder.memberId && lock.waitsFor(granted))) {
+            if (queues.hasWaiter(granted, lock -> lock.holder.memberId != holder.memberId && lock.waitsFor(granted))) {
                 return granted.access;
             }
         }
@@ -315,8 +313,8 @@ final class LockTable {
             }
         }
         var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
-        addLock(lock);
         grantLock(lock);
+        addLock(lock);
         return true;
     }
 
@@ -329,8 +327,7 @@ final class LockTable {
         if (isBlocked(lock)) {
             return false;
         }
-        holder.awaitedLock = null;
-        grantLock(lock);
+        grantAwaitedLock(lock);
         return true;
     }
 
@@ -343,6 +340,7 @@ final class LockTable {
         long rank = Lock.FIRST_RANK + 1;
         List<Lock> overlapping = new ArrayList<>();
         queues.forEachLock(access, overlapping::add);
+        overlapping.sort(Lock.QUEUE_ORDER);
         boolean isFirstWaiter = true;
         for (Lock lock : overlapping) {
             if (lock.holder.memberId == memberId) {
@@ -453,6 +451,12 @@ final class LockTable {
         capacity.removeLock(lock.access);
     }
 
+    private void grantAwaitedLock(Lock lock) {
+        lock.holder.awaitedLock = null;
+        queues.removeWaiter(lock);
+        grantLock(lock);
+    }
+
     private void grantLock(Lock lock) {
         if (lock.holder.grantedLocks.isEmpty()) {
             lock.holder.firstGrantSeqno = seqno;
@@ -465,8 +469,7 @@ final class LockTable {
     private void grantWaiters() {
         for (Lock lock = grantCandidates.pollFirst(); lock != null; lock = grantCandidates.pollFirst()) {
             if (lock.equals(lock.holder.awaitedLock) && !isBlocked(lock)) {
-                lock.holder.awaitedLock = null;
-                grantLock(lock);
+                grantAwaitedLock(lock);
                 acquireEach(lock.holder, lock.holder.remainingLocks);
             }
         }
@@ -486,10 +489,11 @@ final class LockTable {
         Deque<LockHolder> pending = new ArrayDeque<>(List.of(start));
         while (!pending.isEmpty() && !visited.contains(start)) {
             for (Lock lock : pending.remove().getLocks()) {
-                queues.forEachLock(lock.access, waiter -> {
-                    if (!waiter.isGranted && waiter.waitsFor(lock) && visited.add(waiter.holder)) {
+                var _ = queues.hasWaiter(lock, waiter -> {
+                    if (waiter.waitsFor(lock) && visited.add(waiter.holder)) {
                         pending.add(waiter.holder);
                     }
+                    return false;
                 });
             }
         }

@@ -81,14 +81,19 @@ final class TransactionCommit implements CommitRequest {
 
     @Override
     public boolean isLarge() {
+        return estimateSizeBytes() > MAX_INLINE_ENCODING_BYTES;
+    }
+
+    /** Includes the reads, which every member receives too. */
+    private long estimateSizeBytes() {
         TransactionTable table = data.getTable();
-        return table.getEncodedBytes() + table.getAccessWeightBytes() > MAX_INLINE_ENCODING_BYTES;
+        return table.getEncodedBytes() + table.getAccessWeightBytes();
     }
 
     /** The turn is a lock, so the writeset's commit releases it, and so does the failure of this node. */
     @Override
     public @Nullable CompletableFuture<@Nullable Void> acquireTurn() {
-        if (!services.resources().getLimits().needsTurn(data.getTable().getEncodedBytes())) {
+        if (!services.resources().getLimits().needsTurn(estimateSizeBytes())) {
             return null;
         }
         Access turn = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);

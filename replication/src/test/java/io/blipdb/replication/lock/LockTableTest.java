@@ -1,5 +1,9 @@
 package io.blipdb.replication.lock;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,6 +150,40 @@ class LockTableTest {
         }
 
         assertThat(table.findHolder(1).grantedLocks).hasSize(100_001);
+    }
+
+    /** A failure means that this release would grant in another order than release 0.2.0. */
+    @Test
+    void eventsOfClusterVersionThreeNeverChange() {
+        var random = new Random(1);
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (int round = 0; round < 3000; round++) {
+            var table = new LockTable(BUCKET_COUNT, (_, event) -> hasher.putLong(event.transactionId())
+                    .putUnencodedChars(event.getClass().getSimpleName()));
+            table.setClusterVersion(VersionRange.VERSION_3);
+            for (int seqno = 1; seqno <= 60; seqno++) {
+                applyCommand(table, createRandomCommand(random, seqno, 2 + round % 5));
+                encodeHolders(table).forEach(hasher::putBytes);
+            }
+        }
+
+        assertThat(hasher.hash().toString()).isEqualTo("801aa89ba11305f2e7fa19806a77a416");
+    }
+
+    @Test
+    void overlappingRangesAreStoredOnce() {
+        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        for (int id = 1; id <= 1000; id++) {
+            var range = new Access(AccessKind.EXCLUSIVE, createKey(0), createKey(id), ColumnMask.ALL);
+            applyCommand(table, new LockCommand.Acquire(1, id, OwnerIdentity.NONE, false, List.of(range)));
+        }
+        assertThat(table.findHolder(1).grantedLocks).hasSize(1000);
+        applyCommand(table, new LockCommand.Release(1, 0));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(20 << 20);
     }
 
     @Test
