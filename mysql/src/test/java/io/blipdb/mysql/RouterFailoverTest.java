@@ -344,7 +344,8 @@ class RouterFailoverTest {
         client.execute("COMMIT");
 
         endFaults(fault);
-        assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1 FOR UPDATE NOWAIT")).isEqualTo("0");
+        assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1 FOR UPDATE NOWAIT"))
+                .isEqualTo("0");
     }
 
     @Test

@@ -82,6 +82,9 @@ public interface Transaction extends AutoCloseable {
      */
     void setUpdateLocksAllowed(boolean allowed);
 
+    /** Makes a statement fail with CONFLICT where it would move the snapshot. READ COMMITTED is unaffected. */
+    void pinSnapshot();
+
     /** Sets the limit of each row lock wait. The default is 50 s. */
     void setLockWaitTimeout(Duration timeout);
 
@@ -144,7 +147,7 @@ public interface Transaction extends AutoCloseable {
         requireUnchanged(key, ColumnMask.ALL);
     }
 
-    /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. */
+    /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. Outside the catalog, the statement's confirmation checks it too. */
     void requireUnchanged(byte[] key, long columnMask);
 
     /** Restarts the statement on a newer snapshot if {@code key} has changed, and otherwise requires it unchanged. */

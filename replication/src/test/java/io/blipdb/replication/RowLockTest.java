@@ -345,6 +345,22 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void laterStatementWithoutWritesSeesEveryCommit() {
+        Transaction transaction = executeOn(1, reader -> readValue(reader, 2));
+        cluster.getNode(1).getGroup().setDelivering(false);
+        insertRows(9);
+        List<Boolean> results = new ArrayList<>();
+
+        CompletableFuture<Void> check = cluster.startStatement(
+                transaction,
+                _ -> results.add(transaction.get(createKey(9), ColumnMask.EXISTENCE, LockMode.REFERENCED) != null));
+        cluster.getNode(1).getGroup().setDelivering(true);
+
+        cluster.awaitSuccess(check);
+        assertThat(results.getLast()).isTrue();
+    }
+
+    @Test
     void nodesTakeTurnsInAQueue() {
         Transaction holder = executeOn(0, incrementRow(1));
         var grantOrder = new StringBuilder();
@@ -454,6 +470,7 @@ class RowLockTest extends ClusterFixture {
         cluster.getNode(1).getGroup().setDelivering(false);
         assertCommits(first);
         cluster.getNode(1).getGroup().limitDeliveryToCurrentLog();
+        cluster.setMessageFault(_ -> List.of());
         cluster.advanceTime(Duration.ofSeconds(10));
         cluster.setInView(1, false);
         cluster.awaitSuccess(startIncrement(2));

@@ -107,6 +107,24 @@ public final class LockManager {
     }
 
     /**
+     * If {@code accesses} exceed a request, returns those whose locks {@code owner} does not hold, and at least one. The
+     * others count as granted for {@code purpose}.
+     */
+    public List<Access> omitHeld(LockOwner owner, List<Access> accesses, LockPurpose purpose) {
+        if (!owner.hasSentCommand || LockSets.fitsRequest(accesses)) {
+            return accesses;
+        }
+        synchronized (this) {
+            List<Access> missing =
+                    accesses.stream().filter(access -> !isHeld(owner, access)).toList();
+            if (missing.size() < accesses.size()) {
+                requests.recordGrant(owner, purpose);
+            }
+            return missing.isEmpty() ? accesses.subList(0, 1) : missing;
+        }
+    }
+
+    /**
      * Queues for {@code locks}, and for the holders of implicit locks on {@code keys}, which they cover. Returns null if
      * {@code owner} already holds them.
      */

@@ -61,7 +61,7 @@ public final class LockSets {
         return List.copyOf(locks.subList(0, lockCount));
     }
 
-    private static boolean fitsRequest(List<Access> locks) {
+    static boolean fitsRequest(List<Access> locks) {
         return countFittingLocks(locks) == locks.size();
     }
 

@@ -117,7 +117,7 @@ public final class ReplicatedTransaction implements Transaction {
         cancelStatement();
         if (snapshot.isPresent()) {
             endPreviousStatement();
-            getData().getLocks().beginStatement();
+            getData().getLocks().beginStatement(isolationLevel == IsolationLevel.READ_COMMITTED);
         }
         if (!localRead && !services.appliedState().isPrimary()) {
             return createNotPrimaryFuture();
@@ -257,6 +257,14 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public void pinSnapshot() {
+        setUpdateLocksAllowed(false);
+        if (isolationLevel != IsolationLevel.READ_COMMITTED) {
+            snapshot.pin();
+        }
+    }
+
+    @Override
     public void setLockWaitTimeout(Duration timeout) {
         settings.setLockWaitTimeout(timeout);
     }
@@ -328,7 +336,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void requireUnchanged(byte[] key, long columnMask) {
-        getData().recordRead(key, AccessKind.READ, columnMask);
+        getData().requireUnchanged(key, columnMask);
     }
 
     @Override

@@ -25,6 +25,9 @@ final class StatementClaims {
     /** The keys and ranges of NOWAIT reads. */
     final List<Access> immediateLocks = new ArrayList<>();
 
+    /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
+    final List<Access> currentReads = new ArrayList<>();
+
     /** The rows that the statement has scanned or locked for a read. */
     long rowCount;
 
@@ -71,12 +74,26 @@ final class StatementClaims {
         }
     }
 
+    /** Beyond the limit, ranges cover the reads. */
+    void addCurrentRead(Access access) {
+        currentReads.add(access);
+        if (currentReads.size() > 2 * LockSets.MAX_LOCK_COUNT) {
+            List<Access> covering = LockSets.coverAccesses(currentReads);
+            currentReads.clear();
+            covering.forEach(lock -> currentReads.add(lock.toRead()));
+        }
+    }
+
     boolean hasReads() {
         return !readKeys.isEmpty() || !ranges.isEmpty();
     }
 
     boolean isEmpty() {
-        return !hasReads() && writtenKeys.isEmpty() && indexEntries.isEmpty() && immediateLocks.isEmpty();
+        return !hasReads()
+                && writtenKeys.isEmpty()
+                && indexEntries.isEmpty()
+                && immediateLocks.isEmpty()
+                && currentReads.isEmpty();
     }
 
     /** Records that the reads have locks that exclude across nodes, so that no later statement claims them. */
@@ -93,6 +110,7 @@ final class StatementClaims {
             writtenKeys.clear();
             indexEntries.clear();
             immediateLocks.clear();
+            currentReads.clear();
         }
         rowCount = 0;
         skipsLockedRows = false;

@@ -36,6 +36,7 @@ final class TransactionData implements TransactionLocks.Statement {
     private @Nullable TransactionTable table = new TransactionTable();
 
     private long reservedBytes;
+    private int statementStartWriteCount;
     private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
     TransactionData(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
@@ -103,6 +104,14 @@ final class TransactionData implements TransactionLocks.Statement {
 
     void recordRead(byte[] key, AccessKind kind, long columnMask) {
         recordRead(getTable().getEntry(key), kind, columnMask);
+    }
+
+    void requireUnchanged(byte[] key, long columnMask) {
+        recordRead(key, AccessKind.READ, columnMask);
+        // A schema change is left to the commit, so that it does not restart every open writer's next statement.
+        if (Keys.getKeyspaceId(key) != Keys.CATALOG_KEYSPACE_ID) {
+            locks.claimCurrentRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+        }
     }
 
     /** Locks {@code key} and writes it, or deletes it if {@code value} is null. */
@@ -191,6 +200,7 @@ final class TransactionData implements TransactionLocks.Statement {
     void endStatement() {
         snapshot.closeCursors();
         getTable().endStatement();
+        statementStartWriteCount = getWriteCount();
     }
 
     void discardStatement() {
@@ -223,6 +233,11 @@ final class TransactionData implements TransactionLocks.Statement {
     @Override
     public boolean hasWrites() {
         return getWriteCount() > 0;
+    }
+
+    @Override
+    public boolean hasOwnWrites() {
+        return getWriteCount() > statementStartWriteCount;
     }
 
     @Override
@@ -272,6 +287,9 @@ final class TransactionData implements TransactionLocks.Statement {
     private void addRead(TableEntry entry, AccessKind kind, long columnMask) {
         int accessCount = getTable().getAccesses().size();
         getTable().addAccess(entry, kind, columnMask | ColumnMask.EXISTENCE);
+        if (kind == AccessKind.REFERENCE) {
+            locks.claimCurrentRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
+        }
         if (getTable().getAccesses().size() > accessCount && ReadCompactor.isPlainRead(kind, entry.key)) {
             readCompactor.recordRead(getTable());
         }

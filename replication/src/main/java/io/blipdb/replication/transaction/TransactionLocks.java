@@ -48,6 +48,9 @@ final class TransactionLocks {
 
         boolean hasWrites();
 
+        /** Unlike {@link #hasWrites}, this ignores the earlier statements. */
+        boolean hasOwnWrites();
+
         /** Discards the execution, and starts to move the snapshot past every commit so far. */
         RestartStatementException restartOnLatestSnapshot();
     }
@@ -71,6 +74,10 @@ final class TransactionLocks {
 
     private boolean hasDelta;
     private boolean followsLogRound;
+
+    /** Whether a barrier or a lock request of this statement brings every commit that was acknowledged before it. */
+    private boolean hasBarrier = true;
+
     private int staleExecutionCount;
     private long statementStartSeqno;
 
@@ -86,7 +93,9 @@ final class TransactionLocks {
         this.statement = statement;
     }
 
-    void beginStatement() {
+    /** Starts a statement other than the first. */
+    void beginStatement(boolean startsWithBarrier) {
+        hasBarrier = startsWithBarrier;
         discardClaims();
         deniedLocks = null;
         restartAllowed = true;
@@ -122,6 +131,15 @@ final class TransactionLocks {
             claims.addRead(access);
         }
         return isClaimed || policy == LockWaitPolicy.NOWAIT;
+    }
+
+    /** The snapshot of a single statement is current anyway. After its restarts, so is that of any other. */
+    void claimCurrentRead(Access access) {
+        if (!settings.getStatementKind().isSingleStatement()
+                && restartAllowed
+                && staleExecutionCount < MAX_STALE_EXECUTION_COUNT) {
+            claims.addCurrentRead(access);
+        }
     }
 
     RowReservation beginReservation(long rowCount, AccessKind kind) {
@@ -272,6 +290,7 @@ final class TransactionLocks {
         LockOwner owner = settings.getLockOwner();
         CompletableFuture<@Nullable Void> answer = manager.requestAvailableLocks(owner, locks, maxCount, sinceSeqno);
         return snapshot.continueAfter(snapshot.recordBarrier(answer), () -> {
+            hasBarrier |= manager.isReplicated();
             List<Access> denied = manager.listDenied(owner, locks, maxCount);
             services.contention().recordDeniedCount(denied.size());
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
@@ -332,9 +351,12 @@ final class TransactionLocks {
             // Its few writes travel with the request, so that no later lock of another node can fail this holder.
             boolean locksWrites = excludes && claims.writtenKeys.size() <= LARGE_ROW_COUNT;
             List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
-            List<Access> locks = LockSets.coverAccesses(locksWrites ? concat(reads, claims.writtenKeys) : reads);
-            reads = reads.size() > LARGE_ROW_COUNT ? locks : reads;
+            List<Access> accesses = locksWrites ? concat(reads, claims.writtenKeys) : reads;
             LockPurpose purpose = excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS;
+            // A range in place of held keys would wait for the rows between them, which SKIP LOCKED has skipped.
+            List<Access> missing = manager.omitHeld(owner, accesses, purpose);
+            List<Access> locks = LockSets.coverAccesses(missing);
+            reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
             return acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
         }
 
@@ -377,10 +399,13 @@ final class TransactionLocks {
             });
         }
 
+        /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */
         private CompletableFuture<@Nullable Void> awaitBarrier() {
-            return snapshot.needsBarrier()
-                    ? continueAfter(snapshot.requestBarrier(), this::validateClaims)
-                    : validateClaims();
+            if (!snapshot.needsBarrier() && (hasBarrier || statement.hasOwnWrites())) {
+                return validateClaims();
+            }
+            hasBarrier = true;
+            return continueAfter(snapshot.requestBarrier(), this::validateClaims);
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -388,8 +413,9 @@ final class TransactionLocks {
             if (snapshot.isUnverified() && (claims.skipsLockedRows || isExecuting)) {
                 throw statement.restartOnLatestSnapshot();
             }
-            List<Access> accesses =
-                    snapshot.isUnverified() ? statement.getAccesses() : concat(reads, claims.writtenKeys);
+            List<Access> accesses = snapshot.isUnverified()
+                    ? statement.getAccesses()
+                    : concat(concat(reads, claims.writtenKeys), claims.currentReads);
             CompletableFuture<Boolean> check = snapshot.checkCurrent(accesses);
             if (check == TransactionSnapshot.CURRENT) {
                 return completeConfirmation();
@@ -416,6 +442,7 @@ final class TransactionLocks {
             CompletableFuture<@Nullable Void> wait = locks.isEmpty()
                     ? null
                     : manager.acquireLocks(owner, locks, keys, purpose, settings.getLockWaitTimeoutNanos());
+            hasBarrier |= wait != null && manager.isReplicated();
             return continueAfter(wait == null ? null : snapshot.recordBarrier(wait), nextStep);
         }
 

@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Cursor;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.GuardedDelta;
@@ -51,6 +52,9 @@ final class TransactionSnapshot {
 
     /** Whether the snapshot was taken before that, so that it may lack an acknowledged commit. */
     private boolean isUnverified;
+
+    /** Whether the client has chosen its moment, so that no statement may move it. */
+    private boolean isPinned;
 
     /** Invalidates an advance that is still pending when the session has abandoned the statement. */
     private int generation;
@@ -174,6 +178,10 @@ final class TransactionSnapshot {
 
     boolean isUnverified() {
         return isUnverified;
+    }
+
+    void pin() {
+        isPinned = true;
     }
 
     boolean needsBarrier() {
@@ -340,8 +348,14 @@ final class TransactionSnapshot {
         checkGeneration(expectedGeneration);
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
             Validator validator = services.validator();
-            if (validator.tryValidate(accesses.getAccessSet(), getCurrent().getSeqno()) == Validator.NEEDS_WORKER
-                    || !validator.tryCheckGuards(accesses.getDeltas(), latest)) {
+            // The validation comes first, since it names and counts the key of a conflict.
+            long validatedSeqno =
+                    validator.tryValidate(accesses.getAccessSet(), getCurrent().getSeqno());
+            if (isPinned) {
+                throw new TransactionException(
+                        TransactionException.Reason.CONFLICT, "A row was changed after the consistent snapshot");
+            }
+            if (validatedSeqno == Validator.NEEDS_WORKER || !validator.tryCheckGuards(accesses.getDeltas(), latest)) {
                 advanceOnWorker(accesses, latest.retain(), waiter);
                 return false;
             }

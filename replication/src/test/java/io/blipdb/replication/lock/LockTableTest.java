@@ -1,19 +1,19 @@
 package io.blipdb.replication.lock;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.Hasher;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.sun.management.ThreadMXBean;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.codec.BinaryWriter;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -158,8 +158,10 @@ class LockTableTest {
         var random = new Random(1);
         Hasher hasher = Hashing.murmur3_128().newHasher();
         for (int round = 0; round < 3000; round++) {
-            var table = new LockTable(BUCKET_COUNT, (_, event) -> hasher.putLong(event.transactionId())
-                    .putUnencodedChars(event.getClass().getSimpleName()));
+            var table = new LockTable(
+                    BUCKET_COUNT,
+                    (_, event) -> hasher.putLong(event.transactionId())
+                            .putUnencodedChars(event.getClass().getSimpleName()));
             table.setClusterVersion(VersionRange.VERSION_3);
             for (int seqno = 1; seqno <= 60; seqno++) {
                 applyCommand(table, createRandomCommand(random, seqno, 2 + round % 5));

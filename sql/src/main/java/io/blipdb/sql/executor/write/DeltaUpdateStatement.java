@@ -65,13 +65,14 @@ public record DeltaUpdateStatement(
 
     private boolean tryDelta(WriteContext context, ResultSink sink) {
         List<byte[]> keys = findKeys(context.getStatement());
-        // A comparison that converts the key, as of a string with a number, can match several rows.
-        if (keys.size() > 1) {
+        // An absent key needs its lock. A comparison that converts the key, as of a string with a number, can match
+        // several rows.
+        if (keys.size() != 1) {
             return false;
         }
         writer.requireCurrentSchema(context);
-        boolean added = !keys.isEmpty() && delta.addDelta(keys.getFirst(), context);
-        if (!added && !keys.isEmpty() && satisfiesGuards(keys.getFirst(), context)) {
+        boolean added = delta.addDelta(keys.getFirst(), context);
+        if (!added && !isExhaustedHotCounter(keys.getFirst(), context)) {
             return false;
         }
         int rowCount = added ? 1 : 0;
@@ -91,9 +92,14 @@ public record DeltaUpdateStatement(
     }
 
     /** Reads without a lock, so that the buyers of a sold-out event do not queue to learn that no row matches. */
-    private boolean satisfiesGuards(byte[] key, WriteContext context) {
-        byte[] value = context.getTransaction().get(key, ColumnMask.ALL, LockMode.PLAIN);
-        return value != null
-                && delta.satisfiesGuards(writer.getTable().getLayout().decodeRow(value), context.getStatement());
+    private boolean isExhaustedHotCounter(byte[] key, WriteContext context) {
+        Transaction transaction = context.getTransaction();
+        if (!transaction.certifyReadsIfHot(key)) {
+            return false;
+        }
+        transaction.requireUnchanged(key);
+        byte[] value = transaction.get(key, ColumnMask.ALL, LockMode.PLAIN);
+        return value == null
+                || !delta.satisfiesGuards(writer.getTable().getLayout().decodeRow(value), context.getStatement());
     }
 }

@@ -182,8 +182,8 @@ public final class SessionTransaction {
         characteristics = newCharacteristics;
         isExplicit = true;
         if (transaction != null) {
-            // WITH CONSISTENT SNAPSHOT has taken the snapshot, which no plain read may move.
-            transaction.setUpdateLocksAllowed(false);
+            // WITH CONSISTENT SNAPSHOT has taken the snapshot, which no statement may move.
+            transaction.pinSnapshot();
         }
     }
 

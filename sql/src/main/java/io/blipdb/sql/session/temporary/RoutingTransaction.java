@@ -81,6 +81,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void pinSnapshot() {
+        replicated.pinSnapshot();
+    }
+
+    @Override
     public void setLockWaitTimeout(Duration timeout) {
         replicated.setLockWaitTimeout(timeout);
     }

@@ -69,11 +69,19 @@ public final class ParentCheck {
             try (Cursor entries =
                     transaction.scan(key, Keys.getPrefixEnd(key), false, ColumnMask.EXISTENCE, LockMode.PLAIN)) {
                 if (!entries.next()) {
-                    return false;
+                    return referenceRange(key, transaction);
                 }
                 key = entries.getKey();
             }
         }
         return transaction.get(key, ColumnMask.EXISTENCE, LockMode.REFERENCED) != null;
+    }
+
+    /** Records the absence of a parent with {@code prefix}, so that one that is newer than the snapshot is found. */
+    private static boolean referenceRange(byte[] prefix, Transaction transaction) {
+        try (Cursor entries =
+                transaction.scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.EXISTENCE, LockMode.REFERENCED)) {
+            return entries.next();
+        }
     }
 }

@@ -1,0 +1,84 @@
+package io.blipdb.sql.session;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Locking reads, writes and foreign key checks act on the latest rows, whatever the transaction's snapshot. */
+class CurrentReadTest {
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection first = database.connect();
+    private final TestConnection second = database.connect();
+
+    @BeforeEach
+    void createTables() {
+        first.execute("""
+                CREATE TABLE customer (id INT PRIMARY KEY);
+                CREATE TABLE hold (id INT PRIMARY KEY, event_id INT, remaining INT NOT NULL, KEY (event_id));
+                CREATE TABLE payment (id INT PRIMARY KEY, hold_id INT, event_id INT,
+                  FOREIGN KEY (hold_id) REFERENCES hold (id), FOREIGN KEY (event_id) REFERENCES hold (event_id));
+                INSERT INTO hold VALUES (1, 1, 0), (2, 2, 0)""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE hold SET remaining = 5 WHERE id = 2 | DELETE FROM hold WHERE event_id = 2 AND remaining = 5
+            UPDATE hold SET remaining = 5 WHERE id = 2 | UPDATE hold SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1
+            INSERT INTO hold VALUES (7, 7, 5)          | UPDATE hold SET remaining = remaining - 1 WHERE id = 7 AND remaining >= 1
+            INSERT INTO hold VALUES (7, 7, 5)          | INSERT INTO payment VALUES (1, 7, NULL)
+            INSERT INTO hold VALUES (7, 7, 5)          | INSERT INTO payment VALUES (1, NULL, 7)
+            """)
+    void writeSeesACommitAfterItsSnapshot(String change, String write) {
+        for (String level : new String[] {"SERIALIZABLE", "REPEATABLE READ"}) {
+            first.execute("SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN; SELECT id FROM customer");
+            second.execute(change);
+
+            first.execute(write);
+
+            assertThat(first.queryRow("SELECT ROW_COUNT()")).as(level).isEqualTo("1");
+            first.execute("ROLLBACK; DELETE FROM hold WHERE id = 7; UPDATE hold SET remaining = 0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50})
+    void firstIncrementLocksItsKeyWithoutAMatch(int id) {
+        first.execute("BEGIN; UPDATE hold SET remaining = remaining - 1 WHERE remaining >= 1 AND id = " + id);
+
+        assertThat(second.getErrorNumber("SELECT id FROM hold WHERE id = " + id + " FOR UPDATE NOWAIT"))
+                .isEqualTo(3572);
+    }
+
+    @Test
+    void consistentSnapshotConflictsInsteadOfMoving() {
+        first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; START TRANSACTION WITH CONSISTENT SNAPSHOT");
+        second.execute("UPDATE hold SET remaining = 5 WHERE id = 2");
+
+        assertThat(first.getErrorNumber("UPDATE hold SET remaining = 6 WHERE id = 1"))
+                .isZero();
+        assertThat(first.getErrorNumber("UPDATE hold SET remaining = 6 WHERE id = 2"))
+                .isEqualTo(1213);
+    }
+
+    @Test
+    void largeSkipLockedReadDoesNotWaitForASkippedRow() {
+        first.execute("INSERT INTO customer VALUES "
+                + IntStream.range(0, 11_000).mapToObj(id -> "(" + 2 * id + ")").collect(joining(",")));
+        first.execute("BEGIN; SELECT id FROM customer WHERE id = 500 FOR UPDATE");
+        second.execute("SET innodb_lock_wait_timeout = 1; BEGIN");
+
+        assertThat(second.query("SELECT id FROM customer ORDER BY id LIMIT 10500, 1 FOR UPDATE SKIP LOCKED"))
+                .containsExactly("21002");
+    }
+}
