@@ -140,6 +140,12 @@ final class ExecutionControl {
         }
     }
 
+    /** Forgets an interruption. No other thread may be running the statement. */
+    synchronized void clearInterruption() {
+        interruptionReason = null;
+        interruption = null;
+    }
+
     private synchronized CompletableFuture<Boolean> getInterruption() {
         if (interruption == null) {
             interruption = new CompletableFuture<>();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
@@ -73,6 +74,11 @@ final class StatementExecution {
     private boolean isOnWorker;
     private boolean isAborted;
     private boolean isCommitting;
+    private boolean commitsPreviousWrites;
+
+    /** Whether the writes of the transaction that was open at the start of the statement have committed. */
+    private boolean hasCommittedPrevious;
+
     private boolean isConfirming;
     private boolean isCatalogCurrent;
     /** Whether the transaction consists of this statement alone, so that executing it again loses nothing. */
@@ -113,6 +119,9 @@ final class StatementExecution {
 
     /** Fails the statement with {@code reason}, unless its commit has started. */
     void interrupt(ErrorCode reason) {
+        if (hasCommittedPrevious && onlyEndsTransaction()) {
+            return;
+        }
         control.interrupt(reason);
         if (!isOnWorker && !isCommitting && awaitedFuture != null) {
             awaitedFuture = null;
@@ -138,6 +147,9 @@ final class StatementExecution {
                 reply();
                 return;
             }
+            if (isCommitting && commitsPreviousWrites && phase == Phase.BEGIN) {
+                recordPreviousCommit();
+            }
             isCommitting = false;
             if (needsWorker) {
                 runPhaseOnWorker();
@@ -145,6 +157,19 @@ final class StatementExecution {
             }
             phaseFailure = runPhase();
         }
+    }
+
+    private void recordPreviousCommit() {
+        hasCommittedPrevious = true;
+        if (onlyEndsTransaction()) {
+            control.clearInterruption();
+        }
+    }
+
+    /** Returns whether the client takes any error of the statement for the failure of its transaction. */
+    private boolean onlyEndsTransaction() {
+        return request.getPlan().syntax() instanceof SessionStatement.Commit
+                || request.getPlan().syntax() instanceof SessionStatement.Begin;
     }
 
     private void awaitFuture(CompletableFuture<?> future) {
@@ -162,8 +187,8 @@ final class StatementExecution {
     private void runPhaseOnWorker() {
         needsWorker = false;
         isOnWorker = true;
-        if (phase != Phase.PLAN && request.getPlan().isDefinition()) {
-            // It commits transactions of its own, so its outcome is unknown.
+        if (hasCommittedPrevious || (phase != Phase.PLAN && request.getPlan().isDefinition())) {
+            // Error 1047 would deny a commit: the previous one, or one of the statement's own transactions.
             session.getWatchdog().start(client::disconnect);
         } else if (phase == Phase.PLAN || request.getPlan().usesTransaction()) {
             session.getWatchdog().start(this::abort);
@@ -338,6 +363,8 @@ final class StatementExecution {
             throw ConflictErrors.createMismatchError();
         }
         session.checkCommit();
+        Transaction open = transaction.findTransaction();
+        commitsPreviousWrites = nextPhase == Phase.BEGIN && open != null && open.hasWrites();
         isCommitting = true;
         awaitedFuture = transaction.commit(
                 nextPhase == Phase.REPLY ? attempt::prepareAutocommit : attempt::preparePrecedingCommit);
@@ -439,10 +466,12 @@ final class StatementExecution {
         } else if (replaysTransaction) {
             replayTransaction(failure);
         } else if (Failures.hasReason(failure, TransactionException.Reason.OUTCOME_UNKNOWN)
-                || (isCommitting && !(failure instanceof TransactionException))) {
+                || (isCommitting && !(failure instanceof TransactionException))
+                || (hasCommittedPrevious
+                        && (onlyEndsTransaction() || Failures.endsTransaction(Failures.toSqlException(failure))))) {
             // Any error code would tell the client that the transaction failed, and invite it to book a second time.
             LOG.info(
-                    "Closing connection {}: the outcome of its commit is unknown ({})",
+                    "Closing connection {}: an error would deny a commit that may have happened ({})",
                     session.getId(),
                     new RedactedFailure(failure).getMessage());
             client.abandon();

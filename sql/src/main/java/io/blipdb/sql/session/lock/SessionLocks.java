@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.variable.SessionMemory;
@@ -90,7 +91,10 @@ public final class SessionLocks {
                     return false;
                 }
                 sleeper.accept(Duration.ofMillis(choosePollIntervalMillis()));
-            } while (service.getTransactionManager().isPrimary() && !isWorthwhile.getAsBoolean());
+                if (!service.getTransactionManager().isPrimary()) {
+                    throw AppliedState.createNotPrimaryException();
+                }
+            } while (!isWorthwhile.getAsBoolean());
         }
         return true;
     }
