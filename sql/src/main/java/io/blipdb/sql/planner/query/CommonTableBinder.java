@@ -115,7 +115,7 @@ final class CommonTableBinder {
             if (steps.isEmpty()) {
                 return anchors.size() == 1 ? anchors.getFirst() : uniteAnchors(chain.distinctCount());
             }
-            SetRelation result = uniteAnchors(0);
+            SetRelation result = uniteAnchors(hasDistinctSteps() ? 0 : chain.distinctCount());
             List<RelationColumn> columns = result.getColumns().stream()
                     .map(column -> new RelationColumn(
                             column.description().name(),
@@ -147,6 +147,11 @@ final class CommonTableBinder {
                     columns, ROWS_PER_ITERATION, () -> new RecursiveUnion.WorkingTable(slots, stateSlot));
         }
 
+        /** A UNION between two anchors does not apply to the rows of the steps. */
+        private boolean hasDistinctSteps() {
+            return chain.distinctCount() > anchors.size();
+        }
+
         private SetRelation uniteAnchors(int distinctCount) {
             return new SetRelation(state, QueryBody.SetOperator.UNION, anchors, distinctCount);
         }
@@ -158,7 +163,7 @@ final class CommonTableBinder {
                             .map(step -> buildStep(step, result.getColumns()))
                             .toList()),
                     FrameSlots.ofColumns(result.getValues()),
-                    chain.distinctCount() > 0 ? new HashKey(result.getValues()) : null,
+                    hasDistinctSteps() ? new HashKey(result.getValues()) : null,
                     MAXIMUM_DEPTH,
                     stateSlot);
         }
