@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param autoIncrementId identifies the AUTO_INCREMENT counter; a new id invalidates the blocks that nodes have
  *     reserved
  * @param collationVersion the version of the collations of {@code columns}; absent in the records of release 0.1.0
+ * @param hasCurrentCaseMapping true if no virtual column holds a result of release 0.1.0's UPPER or LOWER, which the
+ *     migration of release 0.2.0 could keep; absent in the records of both
  */
 public record TableDefinition(
         QualifiedName name,
@@ -29,7 +31,8 @@ public record TableDefinition(
         long creationEpochSecond,
         @Nullable SchemaChange pendingChange,
         CollationVersion collationVersion,
-        @Nullable MigrationFailure migrationFailure) {
+        @Nullable MigrationFailure migrationFailure,
+        @Nullable Boolean hasCurrentCaseMapping) {
 
     public TableDefinition {
         CollationVersion version = requireNonNullElse(collationVersion, CollationVersion.VERSION_1);
@@ -55,6 +58,24 @@ public record TableDefinition(
         return withState(newIndexes, pendingChange, version, null);
     }
 
+    public TableDefinition withCurrentCaseMapping(boolean isCurrent) {
+        return new TableDefinition(
+                name,
+                columns,
+                indexes,
+                foreignKeys,
+                checks,
+                collation,
+                comment,
+                nextSlot,
+                autoIncrementId,
+                creationEpochSecond,
+                pendingChange,
+                collationVersion,
+                migrationFailure,
+                isCurrent);
+    }
+
     private TableDefinition withState(
             List<Index> newIndexes,
             @Nullable SchemaChange change,
@@ -73,6 +94,7 @@ public record TableDefinition(
                 creationEpochSecond,
                 change,
                 version,
-                failure);
+                failure,
+                hasCurrentCaseMapping);
     }
 }

@@ -13,10 +13,18 @@ import io.blipdb.sql.type.convert.Conversions;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 
 /** Inserts implicit conversions into expressions. */
 public final class Coercions {
+    private static final ScopedValue<Boolean> REPLACES_INVALID_TEXT = ScopedValue.newInstance();
+
     private Coercions() {}
+
+    /** Runs {@code binding} such that a binary literal which is not valid text gets U+FFFD instead of error 3854. */
+    public static Expression bindReplacingInvalidText(Supplier<Expression> binding) {
+        return ScopedValue.where(REPLACES_INVALID_TEXT, true).call(binding::get);
+    }
 
     /** Returns {@code operand} converted to {@code target}, without enforcing the target's length or range. */
     public static Expression coerceTo(Expression operand, SqlType target) {
@@ -38,6 +46,7 @@ public final class Coercions {
             return coerceTo(temporal.removeSeparators(), target);
         }
         if (source.isBinaryLiteral()
+                && !REPLACES_INVALID_TEXT.isBound()
                 && target.family() == TypeFamily.STRING
                 && target.collation().findBinaryFormat() == null) {
             CharacterSet characterSet = target.collation().getCharacterSet();

@@ -5,12 +5,12 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.catalog.MigrationFailure;
 import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.SessionMetadata;
-import io.blipdb.sql.type.CollationVersion;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -63,7 +63,7 @@ final class NodeRows {
                             progress.rowCount(),
                             source.estimateIndex(table.getPrimaryIndex()).keyCount(),
                             null);
-                } else if (table.getDefinition().collationVersion() == CollationVersion.VERSION_1) {
+                } else if (CollationVersions.awaitsMigration(table)) {
                     MigrationFailure failure = table.getDefinition().migrationFailure();
                     rows.addRow(
                             null,

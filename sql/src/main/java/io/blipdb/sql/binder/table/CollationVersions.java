@@ -33,12 +33,20 @@ public final class CollationVersions {
                 : newTable;
     }
 
-    /** Returns the tables at version 1, in the groups that foreign keys on text connect. */
+    /** Returns whether {@code table} is at version 1, or may have values that an earlier release's migration has missed. */
+    public static boolean awaitsMigration(Table table) {
+        return isAtVersion1(table)
+                || table.getColumns().stream()
+                        .anyMatch(column -> OutdatedValues.mayBeOutdated(column, table)
+                                && OutdatedValues.isRecomputedByMigration(column, table));
+    }
+
+    /** Returns the tables that await their migration, in the groups that foreign keys on text connect. */
     public static List<List<Table>> listGroups(Catalog catalog) {
         MutableGraph<Table> links =
                 GraphBuilder.undirected().allowsSelfLoops(true).build();
         for (Table table : catalog.getTables()) {
-            if (isAtVersion1(table)) {
+            if (awaitsMigration(table)) {
                 links.addNode(table);
                 for (ResolvedForeignKey key : catalog.getOutgoingForeignKeys(table)) {
                     if (key.parent() != null && affectsForeignKey(table, key.definition())) {

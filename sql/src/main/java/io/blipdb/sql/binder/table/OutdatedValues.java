@@ -12,6 +12,7 @@ import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds the virtual columns and functional key parts for which release 0.1.0 may have stored other values than their
@@ -22,9 +23,13 @@ public final class OutdatedValues {
 
     /** Returns whether the stored values of {@code column} must not be read until {@code table} has been migrated. */
     public static boolean mayBeOutdated(Column column, Table table) {
-        if (table.getDefinition().collationVersion() != CollationVersion.VERSION_1
-                || column.source().kind() != ValueSource.Kind.GENERATED_VIRTUAL) {
+        if (column.source().kind() != ValueSource.Kind.GENERATED_VIRTUAL) {
             return false;
+        }
+        if (table.getDefinition().collationVersion() != CollationVersion.VERSION_1) {
+            return !Boolean.TRUE.equals(table.getDefinition().hasCurrentCaseMapping())
+                    && mapsCase(column, table)
+                    && !readsVersionedText(column, table);
         }
         ExpressionNode node =
                 SqlParser.parseExpression(requireNonNull(column.source().expression()));
@@ -34,12 +39,40 @@ public final class OutdatedValues {
                 && !(type.kind() == TypeKind.DATE && isFieldOfDate(node, "date", table));
     }
 
-    /** A migration has no session, so it cannot compute a value that depends on one. */
+    /**
+     * A stored column keeps its values until their rows are written. A migration has no session, so it cannot compute a
+     * value that depends on one.
+     */
     public static boolean isRecomputedByMigration(Column column, Table table) {
-        return CollationVersions.affectsValue(table, column)
-                || (mayBeOutdated(column, table)
-                        && !SessionDependencies.dependsOnTimeZone(column, table)
-                        && SessionDependencies.findSettings(column).isEmpty());
+        return column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
+                && (CollationVersions.affectsValue(table, column) || mayBeOutdated(column, table))
+                && !SessionDependencies.dependsOnTimeZone(column, table)
+                && SessionDependencies.findSettings(column).isEmpty();
+    }
+
+    /** Returns whether a virtual {@code column} calls UPPER or LOWER, itself or through another. */
+    private static boolean mapsCase(Column column, Table table) {
+        return column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
+                && (TableExpressions.listNodes(requireNonNull(column.source().expression())).stream()
+                                .anyMatch(node -> node instanceof ExpressionNode.FunctionCall call
+                                        && call.name().matches("(?i)upper|lower"))
+                        || streamOperands(column, table).anyMatch(operand -> mapsCase(operand, table)));
+    }
+
+    /** Every release's migration has recomputed a column that reads text in a collation with two versions. */
+    private static boolean readsVersionedText(Column column, Table table) {
+        return column.isGenerated()
+                && streamOperands(column, table)
+                        .anyMatch(operand -> operand.type()
+                                        .collation()
+                                        .atVersion(CollationVersion.VERSION_1)
+                                        .isSuperseded()
+                                || readsVersionedText(operand, table));
+    }
+
+    private static Stream<Column> streamOperands(Column column, Table table) {
+        return TableExpressions.findColumnNames(requireNonNull(column.source().expression())).stream()
+                .map(name -> table.getColumns().get(table.findColumnPosition(name)));
     }
 
     private static boolean isUnchangedText(ExpressionNode node, Table table) {
@@ -49,7 +82,7 @@ public final class OutdatedValues {
         }
         List<ExpressionNode> arguments = call.arguments();
         return switch (Ascii.toLowerCase(call.name())) {
-            case "lower", "upper", "concat", "concat_ws", "reverse", "md5", "sha1", "unhex", "json_unquote" ->
+            case "concat", "concat_ws", "reverse", "md5", "sha1", "unhex", "json_unquote" ->
                 arguments.stream().allMatch(argument -> isUnchangedText(argument, table));
             case "left", "right", "substring", "substring_index", "sha2", "json_extract" ->
                 isUnchangedText(arguments.getFirst(), table)

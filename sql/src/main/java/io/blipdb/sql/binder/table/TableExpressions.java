@@ -9,6 +9,7 @@ import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.SqlParser;
@@ -27,7 +28,15 @@ public final class TableExpressions {
     private TableExpressions() {}
 
     public static Expression bindText(String text, List<Column> columns) {
-        return bindNode(SqlParser.parseExpression(text), columns);
+        return bindText(
+                text, node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null);
+    }
+
+    /** Release 0.1.0 accepted binary literals that are not valid text, and its tables must stay usable. */
+    public static Expression bindText(String text, Scope scope) {
+        ExpressionNode root = SqlParser.parseExpression(text);
+        return Coercions.bindReplacingInvalidText(
+                () -> new ExpressionBinder(new SessionlessBindingContext(), scope).bind(root));
     }
 
     /** Returns the case-insensitive set of the columns that the expression {@code text} refers to. */

@@ -16,6 +16,7 @@ import io.blipdb.sql.expression.StrictEvaluationContext;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The work that a table's pending change requires for each row, derived from the old and new definitions. */
@@ -33,7 +34,13 @@ final class ChangePlan implements RowChangeListener {
                 mode -> mode.equals(RowConverter.KEEP_ZERO_MODE) && Boolean.TRUE.equals(change.keepsZeroIds()));
         this.source = source;
         this.target = new Table(change.target());
-        RowConverter converter = new RowConverter(source, target, context);
+        List<ResolvedForeignKey> keptKeys = change.isMigration()
+                ? Stream.concat(
+                                catalog.getOutgoingForeignKeys(source).stream(),
+                                catalog.getIncomingForeignKeys(source).stream())
+                        .toList()
+                : List.of();
+        RowConverter converter = new RowConverter(source, target, keptKeys, context);
         boolean rebuilds = converter.isRebuild();
         TargetEntries entries = new TargetEntries(target, context);
         this.writer = rebuilds

@@ -2,6 +2,7 @@ package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.binder.table.OutdatedValues;
@@ -94,7 +95,15 @@ final class CollationMigration {
 
     private boolean isDue(Table table) {
         MigrationFailure failure = table.getDefinition().migrationFailure();
+        if (table.getDefinition().collationVersion() != CollationVersion.VERSION_1 && !recomputesCaseMapping()) {
+            return false;
+        }
         return failure == null || clock.millis() - failure.epochMillis() >= RETRY_INTERVAL.toMillis();
+    }
+
+    /** Any node may continue a migration, and one of release 0.2.0 keeps old results of UPPER and LOWER. */
+    private boolean recomputesCaseMapping() {
+        return transactions.manager().getClusterVersion() >= VersionRange.VERSION_4;
     }
 
     private OptionalInt startGroup(CatalogEditor editor, List<Table> group) {
@@ -111,7 +120,7 @@ final class CollationMigration {
         for (Table table : group) {
             var change = new SchemaChange(
                     editor.allocateId(),
-                    createTarget(table, editor),
+                    createTarget(table, editor).withCurrentCaseMapping(recomputesCaseMapping()),
                     table.getQualifiedName(),
                     ZoneOffset.UTC.getId(),
                     clock.millis(),

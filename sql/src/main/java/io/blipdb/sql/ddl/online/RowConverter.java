@@ -14,11 +14,14 @@ import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.IndexPart;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.table.ColumnChanges;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
@@ -27,6 +30,7 @@ import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,6 +42,7 @@ public final class RowConverter {
 
     private final Table source;
     private final Table target;
+    private final List<ResolvedForeignKey> keptKeys;
     private final EvaluationContext context;
     private final List<ColumnMapping> mappings;
     private final int newAutoIncrementPosition;
@@ -51,6 +56,12 @@ public final class RowConverter {
             @Nullable Object missingValue) {}
 
     public RowConverter(Table source, Table target, EvaluationContext context) {
+        this(source, target, List.of(), context);
+    }
+
+    /** {@code keptKeys} are foreign keys of or to {@code source} whose values a migration must not change. */
+    RowConverter(Table source, Table target, List<ResolvedForeignKey> keptKeys, EvaluationContext context) {
+        this.keptKeys = keptKeys;
         this.source = source;
         this.target = target;
         this.context = context;
@@ -102,7 +113,19 @@ public final class RowConverter {
                 throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
             }
         }
+        for (ResolvedForeignKey key : keptKeys) {
+            if (changesKey(key.child(), sourceRow, row) || changesKey(key.parent(), sourceRow, row)) {
+                throw new SqlException(ErrorCode.ROW_IS_REFERENCED_2, key.formatForError());
+            }
+        }
         return row;
+    }
+
+    private boolean changesKey(
+            ResolvedForeignKey.@Nullable Side side, @Nullable Object[] sourceRow, @Nullable Object[] row) {
+        return side != null
+                && side.table().getQualifiedName().equals(source.getQualifiedName())
+                && !Arrays.deepEquals(ParentCheck.extractKey(side, sourceRow), ParentCheck.extractKey(side, row));
     }
 
     private @Nullable Object computeValue(ColumnMapping mapping, @Nullable Object[] sourceRow, @Nullable Object[] row) {
@@ -187,9 +210,13 @@ public final class RowConverter {
         Column column = target.getColumns().get(position);
         int sourcePosition = findSourcePosition(position);
         String text = column.source().expression();
+        // Queries may compute a virtual column instead of reading it, so a new column must not use its stored value.
+        boolean isVirtual = column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL && !column.isHidden();
         boolean computed = isMigration()
                 ? isRebuild() && OutdatedValues.isRecomputedByMigration(column, source)
-                : isRebuild() && (column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column);
+                : isRebuild()
+                        && (isVirtual
+                                || ((column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column)));
         Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, column.decodeMissingValue());
     }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.online;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.binder.table.CollationVersions;
@@ -35,8 +37,7 @@ final class RowValidator {
             List<MigratedForeignKey> migratedKeys,
             EvaluationContext context) {
         this.migratedKeys = migratedKeys;
-        boolean isMigration = source.getDefinition().collationVersion()
-                != target.getDefinition().collationVersion();
+        boolean isMigration = requireNonNull(source.getPendingChange()).isMigration();
         this.foreignKeys = foreignKeys;
         this.context = context;
         List<Integer> nullableSlots = source.getColumns().stream()

@@ -175,7 +175,8 @@ public final class TableDraft {
                         : source.getDefinition().creationEpochSecond(),
                 null,
                 collationVersion,
-                null));
+                null,
+                source == null || Boolean.TRUE.equals(source.getDefinition().hasCurrentCaseMapping())));
         ExpressionRules.checkExpressions(table);
         ForeignKeyRules.checkChild(table);
         return table;

@@ -2,18 +2,16 @@ package io.blipdb.sql.planner.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.SessionDependencies;
-import io.blipdb.sql.binder.table.SessionlessBindingContext;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.convert.ColumnAssigner;
@@ -45,9 +43,8 @@ final class VirtualColumns {
         Scope scope = node -> node instanceof ExpressionNode.ColumnReference reference
                 ? columnBinder.apply(new TableColumn(column.table(), table.findColumnPosition(reference.name())))
                 : null;
-        Expression value = new ExpressionBinder(new SessionlessBindingContext(), scope)
-                .bind(SqlParser.parseExpression(
-                        requireNonNull(definition.source().expression())));
+        Expression value =
+                TableExpressions.bindText(requireNonNull(definition.source().expression()), scope);
         // The primary key is NULL only in the rows that an outer join adds, where the column is NULL too.
         TableColumn keyColumn = new TableColumn(
                 column.table(), table.getPrimaryIndex().getColumnPositions().getFirst());

@@ -1,13 +1,16 @@
 package io.blipdb.sql.ddl.online;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.MigrationFailure;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
@@ -19,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CollationMigrationTest {
     /** Two spellings that only version 1 equates. */
@@ -235,6 +240,83 @@ class CollationMigrationTest {
 
         assertThat(getVersion("parent")).isEqualTo(CollationVersion.VERSION_2);
         assertThat(countMatches("parent", STRAIGHT)).isOne();
+    }
+
+    @Test
+    void storedValuesAndTheirChildrenAreKept() {
+        createAtVersion1(
+                "CREATE TABLE t (name VARCHAR(9) PRIMARY KEY, at TIMESTAMP, reference VARCHAR(30) AS (CONCAT(name, DATE(at))) STORED,"
+                        + " is_match INT AS (name = " + STRAIGHT + ") STORED, UNIQUE (is_match))",
+                "CREATE TABLE child (is_match INT, FOREIGN KEY (is_match) REFERENCES t (is_match))");
+        client.execute("SET time_zone = '+09:00'");
+        client.execute(
+                "INSERT INTO t (name, at) VALUES (" + CURLY + ", '2027-01-08 03:00:00'); INSERT INTO child VALUES (1)");
+
+        finishAllGroups();
+
+        assertThat(getVersion("t")).isEqualTo(CollationVersion.VERSION_2);
+        assertThat(client.queryRow("SELECT reference FROM t")).isEqualTo("O’Brien2027-01-08");
+        assertThat(client.queryRow("SELECT COUNT(*) FROM t JOIN child USING (is_match)"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void virtualKeyThatWouldChangeKeepsItsTableAtVersion1() {
+        createAtVersion1(
+                "CREATE TABLE t (name VARCHAR(9), is_match INT AS (name = " + STRAIGHT + "), UNIQUE (is_match))",
+                "CREATE TABLE child (is_match INT, CONSTRAINT link FOREIGN KEY (is_match) REFERENCES t (is_match))");
+        client.execute("INSERT INTO t (name) VALUES (" + CURLY + "); INSERT INTO child VALUES (1)");
+
+        finishGroup(migration.startNextGroup().orElseThrow());
+
+        assertThat(describeFailure("t")).contains("link");
+    }
+
+    @ParameterizedTest
+    @EnumSource(CollationVersion.class)
+    void oldResultsOfLowerAreComputedAgainAlsoAfterAnEarlierMigration(CollationVersion version) {
+        // CONCAT stands in for the old LOWER, which left some capital letters as they were.
+        client.execute("CREATE TABLE t (name VARCHAR(9) COLLATE utf8mb4_bin,"
+                + " folded VARCHAR(9) COLLATE utf8mb4_bin AS (CONCAT(name)), UNIQUE (folded))");
+        client.execute("INSERT INTO t (name) VALUES ('A')");
+        transactions.executeEdit(editor -> {
+            String record = new String(CatalogCodec.encodeRecord(getTable("t").getDefinition()), UTF_8)
+                    .replace("CONCAT", "LOWER")
+                    .replace(",\"hasCurrentCaseMapping\":true", "");
+            TableDefinition old = CatalogCodec.decodeRecord(record.getBytes(UTF_8), TableDefinition.class);
+            editor.putTable(new Table(old.withCollationVersion(version, old.indexes())
+                    .withMigrationFailure(new MigrationFailure("", System.currentTimeMillis()))));
+            return true;
+        });
+        assertThat(client.query("SELECT name FROM t WHERE folded = 'a'")).containsExactly("A");
+
+        finishGroup(migration.startNextGroup().orElseThrow());
+
+        assertThat(client.query("SELECT name FROM t FORCE INDEX (folded) WHERE folded = 'a'"))
+                .containsExactly("A");
+        assertThat(client.getErrorNumber("INSERT INTO t (name) VALUES ('A')")).isEqualTo(1062);
+        assertThat(client.query("SELECT * FROM performance_schema.blipdb_schema_changes"))
+                .isEmpty();
+    }
+
+    @Test
+    void binaryLiteralThatIsNotValidTextKeepsItsResult() {
+        createAtVersion1("CREATE TABLE t (a VARCHAR(9), b VARCHAR(9), checksum BIGINT AS (CRC32(CONCAT(a, 0xFF, b))))");
+        String checksumOfRelease = "3501822242";
+        client.execute("INSERT INTO t (a, b) VALUES ('a', 'b')");
+        assertThat(client.queryRow("SELECT checksum FROM t")).isEqualTo(checksumOfRelease);
+
+        finishGroup(migration.startNextGroup().orElseThrow());
+
+        assertThat(getVersion("t")).isEqualTo(CollationVersion.VERSION_2);
+        assertThat(client.queryRow("SELECT checksum FROM t")).isEqualTo(checksumOfRelease);
+        assertThat(client.getErrorNumber("SELECT CONCAT(a, 0xFF) FROM t")).isEqualTo(3854);
+    }
+
+    private void finishAllGroups() {
+        for (OptionalInt id = migration.startNextGroup(); id.isPresent(); id = migration.startNextGroup()) {
+            finishGroup(id.getAsInt());
+        }
     }
 
     private void createParentAndChild() {
