@@ -5,13 +5,18 @@ import io.blipdb.mysql.result.ResponseWriter;
 import io.blipdb.mysql.result.RowFormat;
 import io.blipdb.mysql.statement.StatementHandle;
 import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.ClientText;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -85,7 +90,7 @@ final class CommandDispatcher {
             switch (reader.readByte()) {
                 case COM_QUERY -> executeText(readText(payload), offset);
                 case COM_STMT_EXECUTE -> executePrepared(reader);
-                case COM_STMT_PREPARE -> prepareStatement(readText(payload).getString());
+                case COM_STMT_PREPARE -> prepareStatement(readStatement(payload));
                 case COM_STMT_SEND_LONG_DATA -> appendLongData(reader);
                 case COM_STMT_CLOSE -> {
                     statements.closeHandle(readStatementId(reader));
@@ -104,7 +109,9 @@ final class CommandDispatcher {
                 case COM_BINLOG_DUMP_GTID -> startLogSender(sender -> sender.startAfterGtids(reader));
                 case COM_QUIT -> output.disconnect();
                 case COM_INIT_DB ->
-                    executeText("USE " + quoteIdentifier(readText(payload).getString()));
+                    executeText("USE "
+                            + quoteIdentifier(
+                                    ClientText.decode(readText(payload).getString(), getCharacterSet())));
                 case COM_PROCESS_KILL -> executeText("KILL " + reader.readInteger(4));
                 case COM_FIELD_LIST -> listFields(getCharacterSet().decode(reader.readTerminatedBytes()));
                 case COM_STATISTICS -> sendStatistics();
@@ -218,10 +225,18 @@ final class CommandDispatcher {
     private RequestText readText(byte[] payload) {
         // Some C clients, such as mysqlslap, send the terminator of their string too.
         int end = payload[payload.length - 1] == 0 ? payload.length - 1 : payload.length;
-        if (getCharacterSet() == CharacterSet.LATIN1) {
-            return RequestText.of(CharacterSet.LATIN1.decode(Arrays.copyOfRange(payload, 1, end)));
-        }
         return RequestText.ofBytes(end == payload.length ? payload : Arrays.copyOf(payload, end), 1);
+    }
+
+    private String readStatement(byte[] payload) {
+        SystemVariables variables = session.getVariables();
+        Collation collation = variables.getCollation(SystemVariable.COLLATION_CONNECTION);
+        return ClientText.transcode(
+                readText(payload).getString(),
+                getCharacterSet(),
+                collation.getCharacterSet(),
+                PlanningSettings.of(null, variables.getSqlMode(), collation, TemporarySchema.EMPTY)
+                        .parserOptions());
     }
 
     private CharacterSet getCharacterSet() {

@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.blipdb.server.migration.Finding.Severity;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.parser.SqlText;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -146,7 +147,7 @@ final class RowCheck {
             for (List<@Nullable String> row : batch) {
                 for (int index = 0; index < columns.size(); index++) {
                     if (!columns.get(index).isGenerated()) {
-                        insert.setString(++parameterCount, row.get(index));
+                        setParameter(insert, ++parameterCount, row.get(index));
                     }
                 }
             }
@@ -154,6 +155,14 @@ final class RowCheck {
             for (int index = 0; storedRows.next(); index++) {
                 compareRow(batch.get(index), readRow(storedRows));
             }
+        }
+    }
+
+    private static void setParameter(PreparedStatement insert, int number, @Nullable String value) throws SQLException {
+        if (value != null && SqlText.hasRawBytes(value)) {
+            insert.setBytes(number, SqlText.encode(value));
+        } else {
+            insert.setString(number, value);
         }
     }
 
@@ -192,7 +201,9 @@ final class RowCheck {
     private List<@Nullable String> readRow(ResultSet rows) throws SQLException {
         List<@Nullable String> row = new ArrayList<>(columns.size());
         for (int column = 1; column <= columns.size(); column++) {
-            row.add(rows.getString(column));
+            // The driver would replace malformed text, such as MariaDB's surrogates, on both sides alike.
+            byte[] bytes = rows.getBytes(column);
+            row.add(bytes == null ? null : SqlText.decode(bytes, 0, bytes.length));
         }
         return row;
     }

@@ -15,22 +15,29 @@ public final class RequestText {
 
     private final int startIndex;
     private final int maxLength;
+    private final boolean isClientEncoded;
 
     /** The bytes, until the string replaces them, so that a transaction's record retains only one of the two. */
     private Object content;
 
-    private RequestText(Object content, int startIndex, int maxLength) {
+    private RequestText(Object content, int startIndex, int maxLength, boolean isClientEncoded) {
+        this.isClientEncoded = isClientEncoded;
         this.content = content;
         this.startIndex = startIndex;
         this.maxLength = maxLength;
     }
 
-    /** Takes over {@code bytes}, which from {@code startIndex} on are an argument of {@link SqlText#decode}. */
+    /**
+     * Takes over a client's {@code bytes} from {@code startIndex} on. The text and its offsets are those of {@link
+     * SqlText#decode}, whatever the client's character set, which any statement of the request can change.
+     */
     public static RequestText ofBytes(byte[] bytes, int startIndex) {
         int sizeBytes = bytes.length - startIndex;
-        return sizeBytes > MAX_ENCODED_BYTES
-                ? ofDecoded(SqlText.decode(bytes, startIndex, sizeBytes))
-                : new RequestText(bytes, startIndex, sizeBytes);
+        if (sizeBytes > MAX_ENCODED_BYTES) {
+            String sql = SqlText.decode(bytes, startIndex, sizeBytes);
+            return new RequestText(sql, 0, sql.length(), true);
+        }
+        return new RequestText(bytes, startIndex, sizeBytes, true);
     }
 
     public static RequestText of(String sql) {
@@ -41,7 +48,20 @@ public final class RequestText {
 
     /** Wraps a text that no template needs to match. */
     public static RequestText ofDecoded(String sql) {
-        return new RequestText(sql, 0, sql.length());
+        return new RequestText(sql, 0, sql.length(), false);
+    }
+
+    /** Returns whether each statement has yet to pass {@link ClientText#transcode}, and may be changed by it. */
+    public boolean mayNeedTranscoding() {
+        if (isClientEncoded && content instanceof byte[] bytes) {
+            for (int index = startIndex; index < bytes.length; index++) {
+                if (bytes[index] < 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
+        return isClientEncoded;
     }
 
     public String getString() {

@@ -46,7 +46,7 @@ public final class SqlText {
         return output.toByteArray();
     }
 
-    static boolean hasRawBytes(String text) {
+    public static boolean hasRawBytes(String text) {
         for (int index = 0; index < text.length(); index++) {
             if (isRawByte(text, index)) {
                 return true;

@@ -2,11 +2,13 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.parser.ClientText;
 import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
@@ -27,8 +29,10 @@ import io.blipdb.sql.session.plan.TextStatement;
 import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client's request, on its way from text or a prepared statement to a plan. */
@@ -54,6 +58,9 @@ final class StatementRequest {
 
     /** The text of the statement that EXECUTE names, whose plan this request has. */
     private @Nullable String namedSql;
+
+    /** The statement as the client's character set reads it, if that differs from its part of {@link #text}. */
+    private @Nullable String transcodedSql;
 
     private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount syntaxMemory;
@@ -194,10 +201,11 @@ final class StatementRequest {
         }
         StatementDigest digest = plan.workHistory().findDigest();
         if (digest == null) {
-            digest = namedSql == null
+            String ownSql = findOwnSql();
+            digest = ownSql == null
                     ? table.getDigest(
                             database, text.getString(), offset, getTextEnd(), plan.parserOptions(), startNanos)
-                    : table.getDigest(database, namedSql, 0, namedSql.length(), plan.parserOptions(), startNanos);
+                    : table.getDigest(database, ownSql, 0, ownSql.length(), plan.parserOptions(), startNanos);
             plan.workHistory().setDigest(digest);
         }
         return digest;
@@ -207,7 +215,7 @@ final class StatementRequest {
     String getText() {
         return CharMatcher.whitespace()
                 .or(CharMatcher.is(';'))
-                .trimFrom(namedSql == null ? text.getString().substring(offset, getTextEnd()) : namedSql);
+                .trimFrom(Objects.requireNonNullElseGet(findOwnSql(), this::getReceivedSql));
     }
 
     /** Returns the text for the process list, unless it may contain a password. */
@@ -219,7 +227,18 @@ final class StatementRequest {
                 || currentPlan.syntax() instanceof SessionStatement.Prepare) {
             return "<redacted>";
         }
-        return text.getString().substring(offset, Math.min(getTextEnd(), offset + MAX_DISPLAY_LENGTH));
+        String sql = transcodedSql;
+        return sql == null
+                ? text.getString().substring(offset, Math.min(getTextEnd(), offset + MAX_DISPLAY_LENGTH))
+                : Ascii.truncate(sql, MAX_DISPLAY_LENGTH, "");
+    }
+
+    private @Nullable String findOwnSql() {
+        return namedSql == null ? transcodedSql : namedSql;
+    }
+
+    private String getReceivedSql() {
+        return text.getString().substring(offset, getTextEnd());
     }
 
     private int getTextEnd() {
@@ -231,12 +250,29 @@ final class StatementRequest {
         StatementShape shape =
                 session.getEngine().getPlanCache().getShapes().getShape(text, offset, settings.parserOptions());
         endOffset = shape.getEndOffset();
+        hasNextStatement = shape.hasNextStatement();
+        shape = transcodeShape(shape, session, settings);
         Plan attachedPlan = TemplatePlan.findPlan(shape, settings, catalog, startNanos);
         if (attachedPlan == null) {
             return planShape(shape, session, createPlanRequest(session, catalog, canBlock));
         }
         parameters = shape.getParameterValues();
         return attachedPlan;
+    }
+
+    private StatementShape transcodeShape(StatementShape shape, Session session, PlanningSettings settings) {
+        CharacterSet clientSet = session.getVariables().getStatementSettings().clientCharacterSet();
+        CharacterSet connectionSet = settings.collation().getCharacterSet();
+        if (!ClientText.mayNeedTranscoding(clientSet, connectionSet) || !text.mayNeedTranscoding()) {
+            return shape;
+        }
+        String receivedSql = getReceivedSql();
+        String sql = ClientText.transcode(receivedSql, clientSet, connectionSet, settings.parserOptions());
+        if (sql.equals(receivedSql)) {
+            return shape;
+        }
+        transcodedSql = sql;
+        return StatementShape.scan(sql, 0, settings.parserOptions());
     }
 
     private Plan planSource(StatementSource boundSource, Session session, Catalog catalog, boolean canBlock) {
@@ -250,7 +286,6 @@ final class StatementRequest {
 
     private Plan planShape(StatementShape shape, Session session, PlanRequest request) {
         soleColumnLabel = shape.getSoleColumnLabel();
-        hasNextStatement = shape.hasNextStatement();
         if (hasNextStatement && !session.isMultiStatementsAllowed()) {
             // The semicolon can be inside a stored program, whose own error is the useful one.
             var _ = shape.parse();

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /** A character set. Values are Java strings in every set; the set bounds their repertoire and defines their bytes. */
 public enum CharacterSet {
@@ -21,6 +22,8 @@ public enum CharacterSet {
 
     /** MySQL's latin1 is Windows-1252, with that code page's five unassigned bytes mapped to control characters. */
     private static final String LATIN1_CHARACTERS = buildLatin1Characters();
+
+    private static final int MAX_QUOTED_BYTES = 32;
 
     private final int maxBytesPerCharacter;
 
@@ -78,6 +81,14 @@ public enum CharacterSet {
         return bytes;
     }
 
+    /**
+     * Returns the bytes of {@code text}, a value of this set. A client of utf8mb3 or ascii can send other UTF-8, which
+     * MySQL passes on unchanged.
+     */
+    public byte[] getValueBytes(String text) {
+        return this == LATIN1 ? encode(text) : text.getBytes(UTF_8);
+    }
+
     /** Decodes {@code bytes}, with U+FFFD for each malformed sequence. */
     public String decode(byte[] bytes) {
         if (this != LATIN1) {
@@ -98,6 +109,14 @@ public enum CharacterSet {
                     ErrorCode.CANNOT_CONVERT_STRING, Ascii.truncate(text, 64, "..."), "binary", getName());
         }
         return text;
+    }
+
+    /** Returns error 1300, which shows the start of {@code bytes}. */
+    public SqlException createMalformedTextError(byte[] bytes) {
+        return new SqlException(
+                ErrorCode.INVALID_CHARACTER_STRING,
+                getName(),
+                HexFormat.of().withUpperCase().formatHex(bytes, 0, Math.min(bytes.length, MAX_QUOTED_BYTES)));
     }
 
     /** Returns {@code text} with a question mark for each character outside the set. */

@@ -20,8 +20,10 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
+import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
@@ -84,7 +86,20 @@ final class ColumnFactory {
             // MariaDB allows such a default, and dumps are restored without strict mode.
             return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, value.text());
         }
-        return createConstantDefault(column, literalValue, literal.type(), context);
+        boolean takesConnectionBytes = type.family() == TypeFamily.BINARY
+                && literalValue instanceof String
+                && value.expression() instanceof ExpressionNode.Literal;
+        return createConstantDefault(
+                column,
+                literalValue,
+                takesConnectionBytes ? Values.inferType(literalValue, getConnectionCollation(context)) : literal.type(),
+                context);
+    }
+
+    private static Collation getConnectionCollation(EvaluationContext context) {
+        return Collation.forName(String.valueOf(context.getSession()
+                .getSystemVariable(VariableScope.SESSION, "collation_connection")
+                .value()));
     }
 
     /** Returns the source for the default {@code value}, which must be valid for {@code column}. */

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.load.DelimitedReader;
@@ -18,9 +20,10 @@ import io.blipdb.sql.parser.tree.WriteStatement.FileFormat;
 import io.blipdb.sql.parser.tree.WriteStatement.LoadData;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.Conversions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -40,7 +43,6 @@ public record FileSource(
         List<FieldTarget> targets,
         Assignments assignments)
         implements InsertSource {
-    private static final SqlType VARIABLE_TYPE = SqlType.LONGTEXT;
     private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
 
     public sealed interface FieldTarget {}
@@ -48,10 +50,9 @@ public record FileSource(
     public record ColumnTarget(ColumnWriter column) implements FieldTarget {}
 
     /** As an expression it is the field's text, whatever type the variable had when the statement was planned. */
-    public record VariableTarget(String name) implements FieldTarget, Expression {
-        @Override
-        public SqlType type() {
-            return VARIABLE_TYPE;
+    public record VariableTarget(String name, SqlType type) implements FieldTarget, Expression {
+        public VariableTarget(String name, CharacterSet characterSet) {
+            this(name, characterSet == CharacterSet.BINARY ? SqlType.LONGBLOB : SqlType.LONGTEXT);
         }
 
         @Override
@@ -107,37 +108,55 @@ public record FileSource(
                 case ColumnTarget(ColumnWriter column) ->
                     row[column.getPosition()] =
                             present ? convertField(field, column, context) : replaceMissingField(column, context);
-                case VariableTarget(String name) ->
+                case VariableTarget(String name, SqlType type) ->
                     context.getStatement()
                             .getSession()
-                            .setUserVariable(
-                                    name,
-                                    new TypedValue(
-                                            VARIABLE_TYPE,
-                                            field == null ? null : characterSet.decode(field.getBytes(ISO_8859_1))));
+                            .setUserVariable(name, new TypedValue(type, field == null ? null : decodeField(field)));
             }
         }
     }
 
-    /** UTF-8 is passed on as bytes, so that the column reports a malformed sequence instead of storing a substitute. */
     private @Nullable Object convertField(@Nullable String field, ColumnWriter column, WriteContext context) {
+        if (field == null && isRequiredTimestamp(column.getColumn())) {
+            return computeCurrentTime(column, context);
+        }
         if (field == null || CharMatcher.ascii().matchesAllOf(field)) {
             return column.convertValue(field, SqlType.LONGTEXT, context);
         }
+        Object value =
+                Conversions.isByteString(column.getColumn().type()) ? field.getBytes(ISO_8859_1) : decodeField(field);
+        return column.convertValue(value, value instanceof byte[] ? SqlType.LONGBLOB : SqlType.LONGTEXT, context);
+    }
+
+    /** Malformed text is an error although LOCAL implies IGNORE, under which a column would drop the rest of the field. */
+    private Object decodeField(String field) {
         byte[] bytes = field.getBytes(ISO_8859_1);
-        boolean keepsBytes = characterSet == CharacterSet.BINARY
-                || column.getColumn().type().family() == TypeFamily.BINARY
-                || (characterSet.isUnicode() && !Utf8.isWellFormed(bytes));
-        return keepsBytes
-                ? column.convertValue(bytes, SqlType.LONGBLOB, context)
-                : column.convertValue(characterSet.decode(bytes), SqlType.LONGTEXT, context);
+        if (characterSet == CharacterSet.BINARY) {
+            return bytes;
+        }
+        if (characterSet != CharacterSet.LATIN1 && !Utf8.isWellFormed(bytes)) {
+            throw characterSet.createMalformedTextError(bytes);
+        }
+        return characterSet.decode(bytes);
     }
 
     private static @Nullable Object replaceMissingField(ColumnWriter writer, WriteContext context) {
         context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_FEW_RECORDS, context.getRowNumber());
         Column column = writer.getColumn();
+        if (isRequiredTimestamp(column)) {
+            return computeCurrentTime(writer, context);
+        }
         return column.nullable() && writer.getConstantDefault() == null
                 ? null
                 : Values.getImplicitDefault(column.type());
+    }
+
+    private static boolean isRequiredTimestamp(Column column) {
+        return column.type().kind() == TypeKind.TIMESTAMP && !column.nullable();
+    }
+
+    private static @Nullable Object computeCurrentTime(ColumnWriter writer, WriteContext context) {
+        String call = ValueSource.formatCurrentTimestamp(writer.getColumn().type());
+        return writer.evaluateValue(TableExpressions.bindText(call, List.of()), new Object[0], context);
     }
 }

@@ -10,6 +10,7 @@ import io.blipdb.sql.executor.write.FileSource.VariableTarget;
 import io.blipdb.sql.executor.write.InsertStatement;
 import io.blipdb.sql.executor.write.load.DelimitedReader;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.UserVariable;
@@ -37,10 +38,10 @@ final class LoadDataPlanner {
                 : context.getDatabaseCharacterSet();
         FileFormat format = encodeFormat(load.format(), characterSet);
         DelimitedReader.validateFormat(format);
-        List<FieldTarget> targets = resolveTargets(load.fieldTargets(), planner);
-        planner.extendScope(
-                node -> node instanceof UserVariable(String name) && targets.contains(new VariableTarget(name))
-                        ? new VariableTarget(name)
+        List<FieldTarget> targets = resolveTargets(load.fieldTargets(), planner, characterSet);
+        planner.extendScope(node ->
+                node instanceof UserVariable(String name) && targets.contains(new VariableTarget(name, characterSet))
+                        ? new VariableTarget(name, characterSet)
                         : null);
         Assignments assignments = planner.bindAssignments(load.assignments());
         List<ColumnWriter> listedColumns = new ArrayList<>(assignments.columns());
@@ -53,7 +54,8 @@ final class LoadDataPlanner {
                 new FileSource(load, format, characterSet, targets, assignments), listedColumns, null);
     }
 
-    private static List<FieldTarget> resolveTargets(List<ExpressionNode> nodes, InsertPlanner planner) {
+    private static List<FieldTarget> resolveTargets(
+            List<ExpressionNode> nodes, InsertPlanner planner, CharacterSet characterSet) {
         if (nodes.isEmpty()) {
             return planner.resolveColumnList(List.of()).stream()
                     .<FieldTarget>map(ColumnTarget::new)
@@ -61,13 +63,15 @@ final class LoadDataPlanner {
         }
         return nodes.stream()
                 .<FieldTarget>map(node -> node instanceof UserVariable(String name)
-                        ? new VariableTarget(name)
+                        ? new VariableTarget(name, characterSet)
                         : new ColumnTarget(planner.resolveColumn((ColumnReference) node)))
                 .toList();
     }
 
     private static FileFormat encodeFormat(FileFormat format, CharacterSet characterSet) {
-        Function<String, String> encoder = delimiter -> new String(characterSet.encode(delimiter), ISO_8859_1);
+        Function<String, String> encoder = delimiter -> new String(
+                SqlText.hasRawBytes(delimiter) ? SqlText.encode(delimiter) : characterSet.encode(delimiter),
+                ISO_8859_1);
         return new FileFormat(
                 encoder.apply(format.fieldTerminator()),
                 encoder.apply(format.enclosure()),

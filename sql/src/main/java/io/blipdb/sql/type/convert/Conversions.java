@@ -80,6 +80,9 @@ public final class Conversions {
         if (bytes != null) {
             return bytes;
         }
+        if (value instanceof String text && source.family() == TypeFamily.STRING) {
+            return source.collation().getCharacterSet().getValueBytes(text);
+        }
         return TextFormat.formatBytes(
                 source, value, context.getTimeZone(), source.collation().getCharacterSet());
     }

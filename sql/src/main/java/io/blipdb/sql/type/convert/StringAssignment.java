@@ -38,6 +38,7 @@ final class StringAssignment {
                         && !Arrays.equals(
                                 bytes, target.collation().getCharacterSet().encode(text)));
         if (isMalformed) {
+            refuseSurrogates(assigned);
             assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string");
             CharacterSet characterSet = target.collation().getCharacterSet();
             if (assigned.value() instanceof byte[] bytes && characterSet.isUnicode()) {
@@ -183,5 +184,20 @@ final class StringAssignment {
     private static void reportTooLong(AssignedValue assigned) {
         assigned.reportCondition(
                 assigned.context().isStrict() ? ErrorCode.DATA_TOO_LONG : ErrorCode.WARN_DATA_TRUNCATED);
+    }
+
+    /** MariaDB stores encoded surrogates. Its dumps load without strict mode, which would drop the rest of the text. */
+    private static void refuseSurrogates(AssignedValue assigned) {
+        CharacterSet characterSet = assigned.target().collation().getCharacterSet();
+        if (assigned.value() instanceof byte[] bytes && characterSet.isUnicode()) {
+            int offset = Arrays.mismatch(bytes, characterSet.encode(characterSet.decode(bytes)));
+            if (offset >= 0
+                    && offset + 2 < bytes.length
+                    && bytes[offset] == (byte) 0xED
+                    && (bytes[offset + 1] & 0xE0) == 0xA0
+                    && (bytes[offset + 2] & 0xC0) == 0x80) {
+                throw characterSet.createMalformedTextError(Arrays.copyOfRange(bytes, offset, bytes.length));
+            }
+        }
     }
 }

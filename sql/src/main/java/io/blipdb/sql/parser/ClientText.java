@@ -1,0 +1,73 @@
+package io.blipdb.sql.parser;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.blipdb.sql.type.CharacterSet;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a statement in the character set of its client. */
+public final class ClientText {
+    private ClientText() {}
+
+    /** Returns whether {@link #transcode} can change any statement. */
+    public static boolean mayNeedTranscoding(CharacterSet clientSet, CharacterSet connectionSet) {
+        return clientSet == CharacterSet.LATIN1
+                || (connectionSet != CharacterSet.UTF8MB4 && connectionSet != CharacterSet.BINARY);
+    }
+
+    /**
+     * Returns the statement as {@code clientSet} reads it. A string after an introducer stands for the client's own
+     * bytes, so it becomes hexadecimal wherever its characters in {@code connectionSet} would be other bytes.
+     *
+     * @param sql one statement, as {@link SqlText#decode} returns it
+     */
+    public static String transcode(
+            String sql, CharacterSet clientSet, CharacterSet connectionSet, ParserOptions options) {
+        if (!mayNeedTranscoding(clientSet, connectionSet) || CharMatcher.ascii().matchesAllOf(sql)) {
+            return sql;
+        }
+        var result = new StringBuilder();
+        int copiedOffset = 0;
+        var lexer = new Lexer(sql, 0, options);
+        TokenType type = lexer.scanToken();
+        while (type != TokenType.END) {
+            int start = lexer.getStart();
+            String introducer = type == TokenType.WORD ? findIntroducer(sql, start, lexer.getEnd()) : null;
+            var value = new StringBuilder();
+            int end = start;
+            for (type = lexer.scanToken(); introducer != null && type == TokenType.STRING; type = lexer.scanToken()) {
+                end = lexer.getEnd();
+                value.append(TokenValues.unquote(sql, lexer.getStart(), end, !options.noBackslashEscapes()));
+            }
+            if (introducer != null && changesBytes(value.toString(), clientSet, connectionSet)) {
+                result.append(sql, copiedOffset, start)
+                        .append(introducer)
+                        .append(" X'")
+                        .append(HexFormat.of().formatHex(SqlText.encode(value.toString())))
+                        .append('\'');
+                copiedOffset = end;
+            }
+        }
+        return decode(result.append(sql, copiedOffset, sql.length()).toString(), clientSet);
+    }
+
+    /** Returns {@code text}, a result of {@link SqlText#decode}, as {@code clientSet} reads its bytes. */
+    public static String decode(String text, CharacterSet clientSet) {
+        return clientSet == CharacterSet.LATIN1 ? clientSet.decode(SqlText.encode(text)) : text;
+    }
+
+    private static boolean changesBytes(String value, CharacterSet clientSet, CharacterSet connectionSet) {
+        String text = decode(value, clientSet);
+        return !SqlText.hasRawBytes(text) && !Arrays.equals(connectionSet.encode(text), SqlText.encode(value));
+    }
+
+    private static @Nullable String findIntroducer(String sql, int start, int end) {
+        String word = Ascii.toUpperCase(sql.substring(start, end));
+        if (word.equals("N")) {
+            return sql.startsWith("'", end) ? "_utf8mb3" : null;
+        }
+        return Keywords.isIntroducer(word) ? word : null;
+    }
+}
