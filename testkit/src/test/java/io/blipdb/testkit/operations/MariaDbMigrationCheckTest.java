@@ -1,0 +1,35 @@
+package io.blipdb.testkit.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.server.migration.MigrationCheck;
+import io.blipdb.testkit.operations.SourceServer.Product;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MariaDbMigrationCheckTest {
+    @Test
+    void rowWithASurrogatePairFails(@TempDir Path directory) throws Exception {
+        try (var source = new SourceServer(Product.MARIADB, directory.resolve("source"))) {
+            source.executeSql("""
+                    CREATE DATABASE shop; CREATE TABLE shop.guests (id INT PRIMARY KEY, name VARCHAR(9) CHARSET utf8mb3);
+                    INSERT INTO shop.guests VALUES (1, 'é'), (2, 0x61EDA0BDEDB88062)""");
+            List<String> findings = new CopyOnWriteArrayList<>();
+            var check = new MigrationCheck(
+                    () -> DriverManager.getConnection("jdbc:mariadb://127.0.0.1:" + source.getPort() + "/", "root", ""),
+                    finding -> findings.add(finding.severity() + " " + finding.subject() + ": " + finding.message()));
+
+            assertThat(check.checkSource(List.of("shop"), Long.MAX_VALUE, 1)).isEqualTo(2);
+
+            assertThat(findings)
+                    .filteredOn(finding -> finding.contains("guests"))
+                    .singleElement()
+                    .asString()
+                    .contains("FAILS 1 row(s)", "id = '2'");
+        }
+    }
+}
