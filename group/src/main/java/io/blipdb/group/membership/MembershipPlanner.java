@@ -1,7 +1,6 @@
 package io.blipdb.group.membership;
 
 import io.blipdb.group.Member;
-import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
@@ -72,10 +71,11 @@ public final class MembershipPlanner {
         if (membership.isJoint()) {
             return membership.withVoterSets(List.of(current));
         }
-        if (membership.clusterVersion() < VersionRange.SUPPORTED.newest() && peers.isNewestVersionSupported()) {
+        int commonVersion = peers.findCommonVersion();
+        if (membership.clusterVersion() < commonVersion) {
             return membership
                     .withInferredFormerMembers(context.config().members())
-                    .withClusterVersion(VersionRange.SUPPORTED.newest());
+                    .withClusterVersion(commonVersion);
         }
         VoterSet planned = voterPlanner.planVoters(membership);
         if (!planned.equals(current)) {

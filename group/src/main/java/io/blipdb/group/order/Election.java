@@ -1,7 +1,6 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.Member;
-import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -152,10 +151,7 @@ public final class Election {
         if (membership.clusterId() == Membership.NO_CLUSTER) {
             membership = membership
                     .withClusterId(context.generateId())
-                    .withClusterVersion(
-                            peers.isNewestVersionSupported()
-                                    ? VersionRange.SUPPORTED.newest()
-                                    : VersionRange.VERSION_1);
+                    .withClusterVersion(peers.findCommonVersion());
         }
         return membership.withVoterSets(membership.voterSets().stream()
                 .map(set -> set.mapVoters(voter ->

@@ -158,13 +158,17 @@ public final class Peers {
         foundingPermitted = true;
     }
 
-    /** Returns whether every member that the log lists is present and advertises this release's newest version. */
-    public boolean isNewestVersionSupported() {
-        return replica.getMembership().listAllMembers().stream()
-                .map(member -> peersById[member.id()])
-                .allMatch(peer -> peer.isLocal()
-                        || (peer.isHeard()
-                                && peer.getStatus().supportedVersions().newest() >= VersionRange.SUPPORTED.newest()));
+    /** Returns the newest cluster version that every member of the log supports, which is 1 while one is absent. */
+    public int findCommonVersion() {
+        int version = VersionRange.SUPPORTED.newest();
+        for (Member member : replica.getMembership().listAllMembers()) {
+            Peer peer = peersById[member.id()];
+            if (!peer.isLocal()) {
+                version = Math.min(version, peer.isHeard() ? peer.getStatus().supportedVersions().newest() : 0);
+            }
+        }
+        // No log has version 2, although release 0.1.0 advertises it.
+        return version < VersionRange.VERSION_3 ? VersionRange.VERSION_1 : version;
     }
 
     public long findHighestCommittedSeqno() {

@@ -1,5 +1,17 @@
 package io.blipdb.group.membership;
 
+import io.blipdb.group.log.LogEntry;
+
+import io.blipdb.group.format.MembershipCodec;
+
+import io.blipdb.group.format.Membership;
+
+import io.blipdb.group.VersionRange;
+
+import org.junit.jupiter.params.provider.CsvSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.Member;
@@ -71,6 +83,18 @@ class MembershipPlannerTest {
         planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4)));
 
         assertThat(listMembers()).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "3, 3", "4, 4", "200, 4"})
+    void clusterMovesToTheNewestVersionThatAllMembersSupport(int newestVersion, int expectedVersion) {
+        Membership oldest = member.replica.getMembership().withClusterVersion(VersionRange.VERSION_1);
+        member.replica.appendEntry(new LogEntry(2, member.replica.getPromisedEpoch(), MembershipCodec.encode(oldest)));
+        member.getState(4).supportedVersions = new VersionRange(1, newestVersion);
+
+        commitAndPlan();
+
+        assertThat(member.replica.getMembership().clusterVersion()).isEqualTo(expectedVersion);
     }
 
     private void accuseMembers(int accuserCount, long memberMask) {

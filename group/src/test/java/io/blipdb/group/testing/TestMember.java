@@ -50,6 +50,7 @@ public final class TestMember implements Transport {
         public long promisedEpoch;
         public long unreachableMask;
         public long firstSeqno = 1;
+        public VersionRange supportedVersions = VersionRange.SUPPORTED;
         public LogPosition last = LogPosition.ZERO;
     }
 
@@ -201,7 +202,7 @@ public final class TestMember implements Transport {
                 state.last.seqno(),
                 1,
                 state.unreachableMask,
-                VersionRange.SUPPORTED);
+                state.supportedVersions);
         var echo = new Message.Echo(context.clock().createTimestamp(), 0, true, 0, LogPosition.ZERO);
         context.peers()
                 .resolvePeer(memberId, getIncarnation(memberId))
