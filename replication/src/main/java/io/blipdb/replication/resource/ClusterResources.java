@@ -125,12 +125,14 @@ public final class ClusterResources {
         List<MemberDisk> disks = new ArrayList<>();
         int totalWeight = 0;
         int remainingWeight = 0;
+        int remainingCount = 0;
         for (MemberStatus member : status.members()) {
             int memberId = member.member().id();
             int weight = member.member().weight();
             totalWeight += weight;
             if (member.reachable() || status.view().memberIds().contains(memberId)) {
                 remainingWeight += weight;
+                remainingCount++;
                 ResourceReport report = reports.get(memberId);
                 if (report != null) {
                     var limit = new Limit(member.member().name(), report.headroomBytes());
@@ -141,7 +143,9 @@ public final class ClusterResources {
         disks.sort(Comparator.comparingLong(disk -> disk.limit().sizeBytes()));
         for (MemberDisk disk : disks) {
             remainingWeight -= disk.weight();
-            if (disk.isVolumeUsedByStore() || 2 * remainingWeight <= totalWeight) {
+            remainingCount--;
+            boolean isQuorum = 2 * remainingWeight > totalWeight && 2 * remainingCount > status.members().size();
+            if (disk.isVolumeUsedByStore() || !isQuorum) {
                 return disk.limit();
             }
         }

@@ -1,5 +1,7 @@
 package io.blipdb.replication.resource;
 
+import io.blipdb.replication.testing.FakeGroup;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,12 +19,14 @@ class ClusterResourcesTest {
     private static final long MIB = 1 << 20;
     private static final long AMPLE_BYTES = 100_000 * MIB;
 
+    private FakeGroup group;
     private ClusterResources resources;
 
     @BeforeEach
     void createResources(@TempDir Path directory) {
+        group = new TestCluster(directory, 1).getNode(0).getGroup();
         resources = new ClusterResources(
-                new TestCluster(directory, 1).getNode(0).getGroup(),
+                group,
                 () -> DiskSpace.UNLIMITED,
                 2048 * MIB,
                 Ticker.systemTicker());
@@ -63,6 +67,15 @@ class ClusterResourcesTest {
         assertThat(resources.getLimits().disk().sizeBytes()).isEqualTo(AMPLE_BYTES);
 
         receiveReport(2, 0, false, Map.of());
+        assertThat(resources.getLimits().disk().sizeBytes()).isZero();
+    }
+
+    @Test
+    void oneMemberWithMostOfTheWeightIsNoQuorumWithoutTheFilledDisks() {
+        group.setWeight(3);
+        receiveReport(1, 0, false, Map.of());
+        receiveReport(2, 0, false, Map.of());
+
         assertThat(resources.getLimits().disk().sizeBytes()).isZero();
     }
 

@@ -49,6 +49,7 @@ public final class FakeGroup implements Group {
 
     private final Shared shared;
     private final int memberId;
+    private int weight = 1;
     private final Random random;
     private final Executor network;
     private final Executor broadcasts;
@@ -70,6 +71,10 @@ public final class FakeGroup implements Group {
         this.random = scheduler.getRandom();
         this.network = scheduler.createExecutor(() -> connected);
         this.broadcasts = scheduler.createExecutor(() -> shared.isOrdering);
+    }
+
+    public void setWeight(int weight) {
+        this.weight = weight;
     }
 
     /** While false, everything that the member sends or receives is delayed, as in a blip. */
@@ -207,7 +212,7 @@ public final class FakeGroup implements Group {
     public GroupStatus getStatus() {
         List<GroupStatus.MemberStatus> members = shared.members.values().stream()
                 .map(member -> new GroupStatus.MemberStatus(
-                        new Member(member.memberId, "member", "", 1, "", 1),
+                        new Member(member.memberId, "member", "", 1, "", member.weight),
                         true,
                         member.connected,
                         0,
