@@ -52,7 +52,8 @@ class CertificateRotationTest {
 
     private void installStep(String step, LocalCluster cluster, LocalRouters routers, BookingWriter writer)
             throws Exception {
-        runBlipDb(0, "certificate", step, "--output-dir", directory);
+        assertThat(runBlipDb(0, "certificate", step, "--output-dir", directory))
+                .containsPattern("For each router.*" + (step.equals("reissue") ? "router.key" : "ca.pem"));
         for (LocalNode node : cluster.getNodes()) {
             connectWithVerification(0, node, directory.resolve("ca.pem"));
             node.stop();
