@@ -68,6 +68,25 @@ class DataDirectoryTest {
         }
     }
 
+    /** Release 0.1.0 had no log archive. */
+    static List<Path> listFixturesWithLogArchive() {
+        return listFixtures().stream().filter(path -> !path.endsWith("0.1.0.tar.gz")).toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixturesWithLogArchive")
+    void logArchiveOfEveryReleaseIsReplayed(Path archive) throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
+            LocalNode node = cluster.getNode("node1");
+            extractFixture(archive, directory, "backup", "archive", "archived-seqno");
+            Operator.runBlipDb(0, "backup", "restore", Operator.formatConfigOption(node), directory.resolve("backup"),
+                    "--archive", directory.resolve("archive"), "--until-seqno", Files.readString(directory.resolve("archived-seqno")).strip());
+            cluster.start();
+            assertThat(executeSql(node, "SELECT body FROM shop.note ORDER BY body")).containsExactly("archived", "Straße");
+            assertFixtureIsWhole(archive, node);
+        }
+    }
+
     @Test
     void directoryOfASingleNodeClusterIsRefusedInALargerOne() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 3)) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledIfSystemProperty(
         named = "blipdb.releaseHome",
         matches = ".+",
-        disabledReason = "scripts/test-upgrade builds the previous release and runs this test")
+        disabledReason = "scripts/test-upgrade builds the earlier releases and runs this test")
 class RollingUpgradeTest {
     /** Only release 0.1.0 takes the straight apostrophe for the typographic one. */
     private static final String APOSTROPHE_QUERY = "SELECT COUNT(*) FROM shop.buyer WHERE name = 'Zoë O''Brien 1'";
@@ -37,6 +37,7 @@ class RollingUpgradeTest {
             cluster.start();
             try (UpgradeLoad load = new UpgradeLoad(nodes)) {
                 load.waitForSales(nodes);
+                int releasedVersion = readClusterVersion(nodes.get(0));
 
                 upgradeNode(nodes.get(0), nodes, load);
                 selectReleasedLauncher(nodes.get(0));
@@ -46,8 +47,8 @@ class RollingUpgradeTest {
                 nodes.get(1).kill();
                 upgradeNode(nodes.get(1), nodes, load);
                 for (LocalNode node : nodes) {
-                    assertThat(readClusterVersion(node)).isEqualTo(1);
-                    assertThat(executeSql(node, APOSTROPHE_QUERY)).containsExactly("1");
+                    assertThat(readClusterVersion(node)).isEqualTo(releasedVersion);
+                    assertThat(executeSql(node, APOSTROPHE_QUERY)).containsExactly(releasedVersion == VersionRange.VERSION_1 ? "1" : "0");
                 }
                 verifyReplicas(nodes.get(0));
 
