@@ -101,7 +101,7 @@ public final class GroupRuntime implements Closeable {
      */
     public LogImporter startImport(LogPosition start, CompletableFuture<?> failure) {
         loop.execute(() -> log.reset(start.seqno(), start.epoch()));
-        return new LogImporter(log, loop, failure);
+        return new LogImporter(log, start.epoch(), loop, failure);
     }
 
     @Override

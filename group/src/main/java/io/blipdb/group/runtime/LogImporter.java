@@ -1,5 +1,9 @@
 package io.blipdb.group.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.group.format.Payloads;
+
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import java.util.ArrayList;
@@ -16,14 +20,24 @@ public final class LogImporter {
     private final CompletableFuture<?> failure;
     private final List<LogEntry> batch = new ArrayList<>();
     private long batchBytes;
+    private long lastEpoch;
 
-    LogImporter(Log log, Executor logThread, CompletableFuture<?> failure) {
+    LogImporter(Log log, long startEpoch, Executor logThread, CompletableFuture<?> failure) {
         this.log = log;
+        this.lastEpoch = startEpoch;
         this.logThread = logThread;
         this.failure = failure;
     }
 
+    /** Throws {@link IllegalArgumentException} if {@code entry} cannot follow the previous one in any history. */
     public void appendEntry(LogEntry entry) {
+        checkArgument(
+                entry.epoch() == lastEpoch || (entry.epoch() > lastEpoch && !Payloads.isFragment(entry.payload())),
+                "the archived seqno %s belongs to another history than seqno %s, because the cluster was rolled back;"
+                        + " use the archive that was written with this backup",
+                entry.seqno(),
+                entry.seqno() - 1);
+        lastEpoch = entry.epoch();
         batch.add(entry);
         batchBytes += entry.payload().length;
         if (batchBytes >= BATCH_BYTES) {

@@ -16,9 +16,11 @@ import java.util.regex.Pattern;
 /**
  * The files of an archive: {@code CLUSTER_ID/FIRST_SEQNO-MEMBER_ID.entries} and {@code
  * CLUSTER_ID/EPOCH_MILLIS-MEMBER_ID.times}. A restored cluster reuses seqnos, so each cluster id has its own directory.
+ * An empty {@code CLUSTER_ID/SEQNO-MEMBER_ID.gap} records that the member's archive extends no backup before that seqno.
  */
 final class ArchiveLayout {
     static final String ENTRIES_SUFFIX = ".entries";
+    static final String GAP_SUFFIX = ".gap";
     static final String TIMES_SUFFIX = ".times";
 
     private static final int NUMBER_LENGTH = 19;

@@ -31,6 +31,11 @@ public final class ArchivePruner {
                 }
             }
         }
+        for (Path file : ArchiveLayout.listFiles(List.of(archive), clusterId, ArchiveLayout.GAP_SUFFIX)) {
+            if (ArchiveLayout.parseNumber(file) <= resumeSeqno) {
+                Files.delete(file);
+            }
+        }
         return deletedBytes;
     }
 

@@ -1,5 +1,11 @@
 package io.blipdb.server.archive;
 
+import io.blipdb.storage.Directories;
+
+import java.util.Arrays;
+
+import java.nio.file.Files;
+
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.protocol.ProtocolGroup;
 import java.io.IOException;
@@ -19,6 +25,7 @@ final class EntryArchiver extends ArchiveTask {
     private final ProtocolGroup group;
     private long clusterId;
     private long nextSeqno;
+    private long recordedGapSeqno;
     private volatile long archivedSeqno;
     private volatile long lastMissingSeqno;
 
@@ -45,8 +52,7 @@ final class EntryArchiver extends ArchiveTask {
             // A volume that is not mounted must not pass for an empty archive, which would hide a gap.
             ArchiveLayout.checkArchiveDirectory(archive);
             clusterId = group.getStatus().clusterId();
-            archivedSeqno = findLastArchivedSeqno();
-            nextSeqno = archivedSeqno + 1;
+            findResumePosition();
         }
         List<LogEntry> entries = group.readCommitted(nextSeqno, READ_BYTES).join();
         if (entries.isEmpty()) {
@@ -63,10 +69,11 @@ final class EntryArchiver extends ArchiveTask {
                         "The archive starts at seqno {}, so it extends no earlier backup",
                         entries.getFirst().seqno());
             }
-            lastMissingSeqno = entries.getFirst().seqno() - 1;
+            lastMissingSeqno = Math.max(lastMissingSeqno, entries.getFirst().seqno() - 1);
             nextSeqno = entries.getFirst().seqno();
             closeFile();
         }
+        recordGap();
         RecordWriter writer = getWriter();
         long sizeBytes = 0;
         for (LogEntry entry : entries) {
@@ -86,18 +93,70 @@ final class EntryArchiver extends ArchiveTask {
                 archive, clusterId, nextSeqno, group.getLocalMemberId(), ArchiveLayout.ENTRIES_SUFFIX);
     }
 
+    private void findResumePosition() throws IOException {
+        long lastSeqno = findLastArchivedSeqno();
+        recordedGapSeqno = listFiles(ArchiveLayout.GAP_SUFFIX).stream().mapToLong(ArchiveLayout::parseNumber).max().orElse(0);
+        lastMissingSeqno = Math.max(lastMissingSeqno, recordedGapSeqno);
+        archivedSeqno = lastSeqno;
+        nextSeqno = lastSeqno + 1;
+    }
+
+    /** Starts the archive anew if its last entry is not in the cluster's history. */
     private long findLastArchivedSeqno() throws IOException {
-        List<Path> files = ArchiveLayout.listFiles(
-                List.of(archive), clusterId, "-" + group.getLocalMemberId() + ArchiveLayout.ENTRIES_SUFFIX);
-        if (files.isEmpty()) {
-            return 0;
-        }
-        long seqno = ArchiveLayout.parseNumber(files.getLast()) - 1;
-        try (var reader = new RecordReader(files.getLast())) {
-            for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
-                seqno = ArchiveLayout.decodeEntry(record).seqno();
+        List<Path> files = listFiles(ArchiveLayout.ENTRIES_SUFFIX);
+        LogEntry lastEntry = null;
+        for (int index = files.size() - 1; index >= 0 && lastEntry == null; index--) {
+            try (var reader = new RecordReader(files.get(index))) {
+                for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
+                    lastEntry = ArchiveLayout.decodeEntry(record);
+                }
             }
         }
-        return seqno;
+        if (lastEntry != null && isAbandoned(lastEntry)) {
+            moveAbandonedHistory(lastEntry.seqno());
+            return 0;
+        }
+        return lastEntry == null ? 0 : lastEntry.seqno();
+    }
+
+    /** The view that made this process primary follows everything that an earlier one has archived in this history. */
+    private boolean isAbandoned(LogEntry archived) {
+        List<LogEntry> entries = group.readCommitted(archived.seqno(), 1).join();
+        if (entries.isEmpty()) {
+            // The log is also empty after a full copy.
+            return group.getStatus().committedSeqno() < archived.seqno();
+        }
+        LogEntry logged = entries.getFirst();
+        return logged.seqno() == archived.seqno()
+                ? logged.epoch() != archived.epoch() || !Arrays.equals(logged.payload(), archived.payload())
+                : logged.epoch() < archived.epoch();
+    }
+
+    /** Moves the files of all members, since a restore would fill in from any of them. */
+    private void moveAbandonedHistory(long lastSeqno) throws IOException {
+        Path directory = ArchiveLayout.resolveClusterDirectory(archive, clusterId);
+        Path abandonedArchive = Files.createTempDirectory(archive, "abandoned-");
+        Files.move(directory, abandonedArchive.resolve(directory.getFileName()));
+        Directories.syncPath(abandonedArchive);
+        Directories.syncPath(archive);
+        lastMissingSeqno = group.getStatus().appliedSeqno();
+        LOGGER.error(
+                "The archived seqno {} is not in the cluster's history, so the cluster was rolled back. The earlier"
+                        + " archive is now {}, for the backups of that history; take a new backup",
+                lastSeqno,
+                abandonedArchive);
+    }
+
+    private void recordGap() throws IOException {
+        long seqno = lastMissingSeqno;
+        if (seqno > recordedGapSeqno) {
+            ArchiveLayout.createFile(archive, clusterId, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)
+                    .close();
+            recordedGapSeqno = seqno;
+        }
+    }
+
+    private List<Path> listFiles(String suffix) {
+        return ArchiveLayout.listFiles(List.of(archive), clusterId, "-" + group.getLocalMemberId() + suffix);
     }
 }

@@ -29,7 +29,7 @@ public final class LogArchiver implements Closeable {
         return entries.getArchivedSeqno();
     }
 
-    /** Returns the end of the latest gap that this process has left in the archive, or 0. */
+    /** Returns the end of the latest gap in this member's archive, or 0. */
     public long getLastMissingSeqno() {
         return entries.getLastMissingSeqno();
     }

@@ -1,5 +1,9 @@
 package io.blipdb.testkit.operations;
 
+import io.blipdb.storage.Directories;
+
+import io.blipdb.server.node.WitnessFile;
+
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -146,6 +150,52 @@ class PointInTimeRecoveryTest {
             runBlipDb(0, "backup", "restore", config, backup, "--archive", archive, "--until-seqno", seqno);
             restored.start();
             assertThat(executeSql(restored.getNode("node1"), query)).isEqualTo(expectedValues);
+        }
+    }
+
+    @Test
+    void historyThatARollbackOfTheWholeClusterAbandonedIsKeptApart() throws Exception {
+        Path archive = Files.createDirectory(directory.resolve("archive"));
+        Path copy = directory.resolve("copy");
+        Path backup = directory.resolve("backup");
+        String query = "SELECT id FROM shop.bookings";
+        try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
+                LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
+            LocalNode node = original.getNode("node1");
+            Path configFile = node.getConfig().file();
+            Path dataDirectory = node.getConfig().dataDirectory();
+            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            original.start();
+            BookingWriter.createTable(node);
+            node.stop();
+            SystemCommands.runCommand("cp", "-a", dataDirectory, copy);
+            original.start();
+            for (int id = 0; id < 50; id++) {
+                executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
+            }
+            waitUntilArchived(node);
+            node.stop();
+
+            Directories.deleteRecursively(dataDirectory);
+            Files.move(copy, dataDirectory);
+            Files.delete(WitnessFile.getPath(node.getConfig()));
+            original.start();
+            runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
+            executeSql(node, "INSERT INTO shop.bookings VALUES (100)");
+            long seqno = readStatus(node, "wsrep_last_committed");
+            waitUntilArchived(node);
+            node.stop();
+
+            String config = formatConfigOption(restored.getNode("node1"));
+            runBlipDb(0, "backup", "restore", config, backup, "--archive", archive, "--until-seqno", seqno);
+            restored.start();
+            assertThat(executeSql(restored.getNode("node1"), query)).containsExactly("100");
+
+            original.start();
+            waitUntilArchived(node);
+            assertThat(readStatus(node, "blipdb_archive_gap_seqno"))
+                    .as("the report outlasts a restart")
+                    .isPositive();
         }
     }
 
