@@ -3,7 +3,6 @@ package io.blipdb.group.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.format.Payloads;
-
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import java.util.ArrayList;

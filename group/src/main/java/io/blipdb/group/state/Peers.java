@@ -164,7 +164,9 @@ public final class Peers {
         for (Member member : replica.getMembership().listAllMembers()) {
             Peer peer = peersById[member.id()];
             if (!peer.isLocal()) {
-                version = Math.min(version, peer.isHeard() ? peer.getStatus().supportedVersions().newest() : 0);
+                version = Math.min(
+                        version,
+                        peer.isHeard() ? peer.getStatus().supportedVersions().newest() : 0);
             }
         }
         // No log has version 2, although release 0.1.0 advertises it.

@@ -1,22 +1,14 @@
 package io.blipdb.group.membership;
 
-import io.blipdb.group.log.LogEntry;
-
-import io.blipdb.group.format.MembershipCodec;
-
-import io.blipdb.group.format.Membership;
-
-import io.blipdb.group.VersionRange;
-
-import org.junit.jupiter.params.provider.CsvSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Voter;
+import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.order.EntryStreamer;
 import io.blipdb.group.order.PayloadCache;
 import io.blipdb.group.order.Sequencer;
@@ -25,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipPlannerTest {
     private final TestMember member = new TestMember(5, 0);

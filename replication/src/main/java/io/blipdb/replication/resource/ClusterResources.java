@@ -144,7 +144,8 @@ public final class ClusterResources {
         for (MemberDisk disk : disks) {
             remainingWeight -= disk.weight();
             remainingCount--;
-            boolean isQuorum = 2 * remainingWeight > totalWeight && 2 * remainingCount > status.members().size();
+            boolean isQuorum = 2 * remainingWeight > totalWeight
+                    && 2 * remainingCount > status.members().size();
             if (disk.isVolumeUsedByStore() || !isQuorum) {
                 return disk.limit();
             }

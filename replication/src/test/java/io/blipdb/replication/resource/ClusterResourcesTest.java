@@ -1,11 +1,10 @@
 package io.blipdb.replication.resource;
 
-import io.blipdb.replication.testing.FakeGroup;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import io.blipdb.replication.testing.FakeGroup;
 import io.blipdb.replication.testing.TestCluster;
 import io.blipdb.storage.DiskSpace;
 import java.nio.file.Path;
@@ -25,11 +24,7 @@ class ClusterResourcesTest {
     @BeforeEach
     void createResources(@TempDir Path directory) {
         group = new TestCluster(directory, 1).getNode(0).getGroup();
-        resources = new ClusterResources(
-                group,
-                () -> DiskSpace.UNLIMITED,
-                2048 * MIB,
-                Ticker.systemTicker());
+        resources = new ClusterResources(group, () -> DiskSpace.UNLIMITED, 2048 * MIB, Ticker.systemTicker());
         resources.onTick(false);
     }
 

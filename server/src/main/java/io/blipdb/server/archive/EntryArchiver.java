@@ -1,16 +1,13 @@
 package io.blipdb.server.archive;
 
-import io.blipdb.storage.Directories;
-
-import java.util.Arrays;
-
-import java.nio.file.Files;
-
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.storage.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,7 +92,10 @@ final class EntryArchiver extends ArchiveTask {
 
     private void findResumePosition() throws IOException {
         long lastSeqno = findLastArchivedSeqno();
-        recordedGapSeqno = listFiles(ArchiveLayout.GAP_SUFFIX).stream().mapToLong(ArchiveLayout::parseNumber).max().orElse(0);
+        recordedGapSeqno = listFiles(ArchiveLayout.GAP_SUFFIX).stream()
+                .mapToLong(ArchiveLayout::parseNumber)
+                .max()
+                .orElse(0);
         lastMissingSeqno = Math.max(lastMissingSeqno, recordedGapSeqno);
         archivedSeqno = lastSeqno;
         nextSeqno = lastSeqno + 1;

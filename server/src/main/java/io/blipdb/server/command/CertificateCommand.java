@@ -15,7 +15,9 @@ public final class CertificateCommand {
         System.out.println("Give ca.pem to the clients that verify the server. Then run `certificate reissue`.");
     }
 
-    @Command(name = "reissue", description = "Step 2, or by itself: give every member and router a new key and certificate.")
+    @Command(
+            name = "reissue",
+            description = "Step 2, or by itself: give every member and router a new key and certificate.")
     void reissueCertificates(@Mixin OutputDirectoryOption output) throws IOException {
         new CertificateRotation(output.directory).reissueCertificates();
         printInstructions(output, "{node.pem,node.key}", "{router.pem,router.key}");

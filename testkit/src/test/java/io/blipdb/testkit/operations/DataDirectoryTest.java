@@ -70,7 +70,9 @@ class DataDirectoryTest {
 
     /** Release 0.1.0 had no log archive. */
     static List<Path> listFixturesWithLogArchive() {
-        return listFixtures().stream().filter(path -> !path.endsWith("0.1.0.tar.gz")).toList();
+        return listFixtures().stream()
+                .filter(path -> !path.endsWith("0.1.0.tar.gz"))
+                .toList();
     }
 
     @ParameterizedTest
@@ -79,10 +81,19 @@ class DataDirectoryTest {
         try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
             LocalNode node = cluster.getNode("node1");
             extractFixture(archive, directory, "backup", "archive", "archived-seqno");
-            Operator.runBlipDb(0, "backup", "restore", Operator.formatConfigOption(node), directory.resolve("backup"),
-                    "--archive", directory.resolve("archive"), "--until-seqno", Files.readString(directory.resolve("archived-seqno")).strip());
+            Operator.runBlipDb(
+                    0,
+                    "backup",
+                    "restore",
+                    Operator.formatConfigOption(node),
+                    directory.resolve("backup"),
+                    "--archive",
+                    directory.resolve("archive"),
+                    "--until-seqno",
+                    Files.readString(directory.resolve("archived-seqno")).strip());
             cluster.start();
-            assertThat(executeSql(node, "SELECT body FROM shop.note ORDER BY body")).containsExactly("archived", "Straße");
+            assertThat(executeSql(node, "SELECT body FROM shop.note ORDER BY body"))
+                    .containsExactly("archived", "Straße");
             assertFixtureIsWhole(archive, node);
         }
     }

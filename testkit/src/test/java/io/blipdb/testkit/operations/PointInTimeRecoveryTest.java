@@ -1,9 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import io.blipdb.storage.Directories;
-
-import io.blipdb.server.node.WitnessFile;
-
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -12,6 +8,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.server.node.WitnessFile;
+import io.blipdb.storage.Directories;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.net.InetAddress;

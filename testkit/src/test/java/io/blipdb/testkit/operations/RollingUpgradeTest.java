@@ -48,7 +48,8 @@ class RollingUpgradeTest {
                 upgradeNode(nodes.get(1), nodes, load);
                 for (LocalNode node : nodes) {
                     assertThat(readClusterVersion(node)).isEqualTo(releasedVersion);
-                    assertThat(executeSql(node, APOSTROPHE_QUERY)).containsExactly(releasedVersion == VersionRange.VERSION_1 ? "1" : "0");
+                    assertThat(executeSql(node, APOSTROPHE_QUERY))
+                            .containsExactly(releasedVersion == VersionRange.VERSION_1 ? "1" : "0");
                 }
                 verifyReplicas(nodes.get(0));
 
