@@ -19,6 +19,8 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,14 @@ final class CommandDispatcher {
     }
 
     void dispatchCommand(byte[] payload) {
+        if (releasesNamedLocks(payload)) {
+            // A router that repeated the command on another node would find the locks lost, and close the connection.
+            CompletableFuture<?> pin = output.pinSession();
+            if (pin.state() != Future.State.SUCCESS) {
+                pin.thenRun(() -> dispatchCommand(payload));
+                return;
+            }
+        }
         int offset = resumeOffset;
         if (resumeSequenceId != NO_CONTINUATION) {
             output.getPackets().setSequenceId(resumeSequenceId);
@@ -159,6 +169,12 @@ final class CommandDispatcher {
 
     boolean isSendingLog() {
         return logSender != null && !logSender.isEnded();
+    }
+
+    private boolean releasesNamedLocks(byte[] payload) {
+        return payload.length > 0
+                && (payload[0] == COM_RESET_CONNECTION || payload[0] == COM_CHANGE_USER)
+                && session.getMigration().holdsNamedLocks();
     }
 
     private void startLogSender(Consumer<BinaryLogSender> starter) {

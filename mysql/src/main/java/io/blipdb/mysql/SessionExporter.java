@@ -28,6 +28,9 @@ final class SessionExporter {
     private byte[] sentSettings = Fields.NO_BYTES;
     private boolean hasSentBaseSettings;
 
+    /** Whether the router lacks {@link #sentSettings}, because a replay has assigned other values than the original. */
+    private boolean hasReplayedSettings;
+
     /** The settings with which the open transaction started, or null if there is no record. */
     private byte @Nullable [] baseSettings;
 
@@ -49,11 +52,13 @@ final class SessionExporter {
         return isMovable;
     }
 
-    /** Records that the session now equals {@code resumed}, which the router still holds. */
+    /** Records that the session has been recreated from {@code resumed}, which the router still holds. */
     void markResumed(ResumedSession resumed) {
         sentSettingsVersion = session.getSettingsVersion();
-        sentSettings = resumed.signedSettings();
-        baseSettings = resumed.resumption().record().isEmpty() ? null : resumed.signedBaseSettings();
+        boolean hasReplayed = !resumed.resumption().record().isEmpty();
+        sentSettings = hasReplayed ? signSettings(migration.exportSettings()) : resumed.signedSettings();
+        hasReplayedSettings = !Arrays.equals(sentSettings, resumed.signedSettings());
+        baseSettings = hasReplayed ? resumed.signedBaseSettings() : null;
         hasSentBaseSettings =
                 resumed.resumption().state().stream().anyMatch(entry -> entry.key() == RoutedSettings.BASE_KEY);
         statements.clearChanges();
@@ -92,7 +97,7 @@ final class SessionExporter {
             return null;
         }
         List<StateEntry> changes = listStatementChanges();
-        if (session.getSettingsVersion() != sentSettingsVersion) {
+        if (hasUnsentSettings()) {
             changes = addChange(changes, RoutedSettings.LATEST_KEY, signSettings(migration.exportSettings()));
         }
         if (hasSentBaseSettings) {
@@ -105,6 +110,10 @@ final class SessionExporter {
                         ? encodeStatus(resumeOffset, resumeSequenceId)
                         : encodeStatus(0, CommandDispatcher.NO_CONTINUATION),
                 Fields.NO_BYTES);
+    }
+
+    private boolean hasUnsentSettings() {
+        return hasReplayedSettings || session.getSettingsVersion() != sentSettingsVersion;
     }
 
     private boolean canExport() {
@@ -132,7 +141,8 @@ final class SessionExporter {
         } else if (startsRecord) {
             baseSettings = additions.startSettings() == null ? sentSettings : signSettings(additions.startSettings());
         }
-        if (session.getSettingsVersion() != sentSettingsVersion) {
+        if (hasUnsentSettings()) {
+            hasReplayedSettings = false;
             sentSettingsVersion = session.getSettingsVersion();
             sentSettings = signSettings(migration.exportSettings());
             changes = addChange(changes, RoutedSettings.LATEST_KEY, sentSettings);

@@ -140,7 +140,7 @@ final class SessionResumer {
         if (isProbe) {
             migration.importCopy(settings, moveCount, guardedStep, this::handleImportError);
         } else {
-            migration.importSettings(settings, moveCount, guardedStep, this::handleImportError);
+            migration.importSettings(settings, resumed.settings().session(), moveCount, guardedStep, this::handleImportError);
         }
     }
 

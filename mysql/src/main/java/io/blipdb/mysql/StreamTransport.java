@@ -60,6 +60,9 @@ final class StreamTransport implements Transport {
     private boolean isEnded;
     private boolean isMoving;
 
+    /** Whether the session was movable before the latest response, which the router may not have received. */
+    private boolean wasMovable;
+
     /** A {@code connectionId} of 0 selects a new one. */
     StreamTransport(ChannelEndpoint endpoint, int id, InetSocketAddress address, long connectionId) {
         this.endpoint = endpoint;
@@ -205,6 +208,7 @@ final class StreamTransport implements Transport {
             });
             return;
         }
+        wasMovable = exporter.isMovable();
         Progress progress = exporter.finishRequest(isRefused);
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.getFrequentObjects();
@@ -288,6 +292,7 @@ final class StreamTransport implements Transport {
     private void receiveInput(ByteBuf body) {
         if (resumer == null) {
             Prefetcher.loadObjects(frequentObjects);
+            wasMovable = false;
             connection.receiveFrame(body);
             checkArgument(
                     connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
@@ -363,7 +368,7 @@ final class StreamTransport implements Transport {
     }
 
     private void closeConnection() {
-        if (isMoving && (exporter.isMovable() || resumer != null || responseCount == 0)) {
+        if (isMoving && (exporter.isMovable() || wasMovable || resumer != null || responseCount == 0)) {
             session.getMigration().closeForMove();
         }
         connection.onClosed();

@@ -146,7 +146,8 @@ public final class RoutedSession {
             }
         } else if (canMove() && !image.hasOnlyRead()) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
-        } else if (phase == Phase.REPEATABLE && canMove() && probe == null && !hasProbed) {
+        } else if (canMove() && probe == null && !hasProbed) {
+            // An idle session too, whose named locks would be lost with its node.
             startProbe();
         }
     }
@@ -258,7 +259,7 @@ public final class RoutedSession {
 
     private void startRequest(Stream current) {
         if (input.hasLargeRequest()) {
-            phase = Phase.PINNED;
+            pinRequest();
             input.setDemand(Demand.PAYLOAD);
             return;
         }
@@ -270,6 +271,7 @@ public final class RoutedSession {
             return;
         }
         phase = Phase.REPEATABLE;
+        hasProbed = false;
         if (image.isMovable() && !image.hasRecord() && shouldRebalance(current.channel())) {
             router.countEvent(RouterCounter.BALANCING_MOVES);
             detachStream(current, FrameType.ABANDON, false);

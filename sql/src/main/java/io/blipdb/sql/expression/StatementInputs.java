@@ -29,14 +29,16 @@ public final class StatementInputs {
         RANDOM_BYTES,
         UUID,
         GENERATED_IDS,
-        SEQUENCE_VALUE
+        SEQUENCE_VALUE,
+        /** The result of GET_LOCK. Nodes know it from cluster version 4. */
+        NAMED_LOCK
     }
 
     /**
      * Identifies a series of interchangeable values, so that a replay that examines other rows cannot receive a value
      * that was generated for another purpose.
      *
-     * @param counterId the AUTO_INCREMENT counter of GENERATED_IDS, or the keyspace of a sequence
+     * @param counterId the AUTO_INCREMENT counter of GENERATED_IDS, the keyspace of a sequence, or the hash of a lock's name
      * @param size the number of ids or of random bytes
      */
     public record Source(Kind kind, long counterId, long size) {

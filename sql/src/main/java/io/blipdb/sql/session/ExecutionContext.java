@@ -136,6 +136,12 @@ final class ExecutionContext implements CommandContext {
 
     /** Precedes an effect outside the transaction, after which the transaction is not replayed and its session not moved. */
     void beginExternalEffect() {
+        pinRequest();
+        session.getRecorder().discardRecord();
+    }
+
+    /** Keeps the session on this node until the request ends, so that what follows happens only once. */
+    void pinRequest() {
         if (isReplay()) {
             throw ConflictErrors.createMismatchError();
         }
@@ -149,7 +155,6 @@ final class ExecutionContext implements CommandContext {
         if (pinning.state() != Future.State.SUCCESS) {
             control.awaitCompletion(pinning);
         }
-        session.getRecorder().discardRecord();
     }
 
     /** Makes each execution use the nondeterministic inputs of {@code trace}. */

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Sets;
@@ -40,7 +42,7 @@ final class PeerSessions implements AutoCloseable {
     private final Map<Long, PendingKill> pendingKills = new ConcurrentHashMap<>();
 
     /** A request that is sent again must not interrupt a later statement. */
-    private final Cache<Long, KillOutcome> outcomesByRequestId = Caffeine.newBuilder()
+    private final Cache<Long, CompletableFuture<KillOutcome>> outcomesByRequestId = Caffeine.newBuilder()
             .expireAfterWrite(OUTCOME_RETENTION)
             .maximumSize(10_000)
             .build();
@@ -70,13 +72,36 @@ final class PeerSessions implements AutoCloseable {
      * requests.
      */
     CompletableFuture<KillOutcome> killSession(KillRequest request) {
+        CompletableFuture<KillOutcome> localOutcome = killLocalSession(request);
+        return localOutcome.isDone() ? askPeers(request, localOutcome.join()) : localOutcome;
+    }
+
+    /**
+     * A router that misses the end of a stream resumes its session on another node. So a routed session counts as killed
+     * only once every node of the view has a notice of that.
+     */
+    private CompletableFuture<KillOutcome> killLocalSession(KillRequest request) {
+        Session target = sessions.findSession(request.connectionId());
+        KillOutcome outcome = sessions.killSession(request);
+        if (outcome != KillOutcome.KILLED
+                || request.queryOnly()
+                || request.isNotice()
+                || target == null
+                || !target.getMigration().isRouted()) {
+            return CompletableFuture.completedFuture(outcome);
+        }
+        KillRequest notice = KillRequest.createNotice(request.connectionId());
+        return askPeers(notice, sessions.killSession(notice)).thenApply(_ -> outcome);
+    }
+
+    private CompletableFuture<KillOutcome> askPeers(KillRequest request, KillOutcome localOutcome) {
         long requestId = ThreadLocalRandom.current().nextLong();
         var kill = new PendingKill(
                 new Message(requestId, request, null, List.of()),
                 Sets.newConcurrentHashSet(messenger.getPeerIds()),
                 new CompletableFuture<>());
         // The timer would report NOT_FOUND for a pending kill without peers, so the local outcome comes first.
-        recordOutcome(kill, sessions.killSession(request));
+        recordOutcome(kill, localOutcome);
         pendingKills.put(requestId, kill);
         kill.outcome().whenComplete((_, _) -> pendingKills.remove(requestId));
         sendRequests(kill);
@@ -95,7 +120,9 @@ final class PeerSessions implements AutoCloseable {
     }
 
     private static void recordOutcome(PendingKill kill, KillOutcome outcome) {
-        if (outcome != KillOutcome.NOT_FOUND || kill.silentPeerIds().isEmpty()) {
+        boolean isDecisive = outcome != KillOutcome.NOT_FOUND
+                && !requireNonNull(kill.message().request()).isNotice();
+        if (isDecisive || kill.silentPeerIds().isEmpty()) {
             kill.outcome().complete(outcome);
         }
     }
@@ -117,8 +144,10 @@ final class PeerSessions implements AutoCloseable {
         KillRequest request = message.request();
         PendingKill kill = pendingKills.get(message.requestId());
         if (request != null) {
-            KillOutcome outcome = outcomesByRequestId.get(message.requestId(), _ -> sessions.killSession(request));
-            sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of()));
+            outcomesByRequestId
+                    .get(message.requestId(), _ -> killLocalSession(request))
+                    .thenAccept(
+                            outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
         } else if (message.outcome() != null && kill != null) {
             recordOutcome(kill, message.outcome());
             kill.silentPeerIds().remove(senderId);

@@ -31,7 +31,7 @@ public final class SessionMigration {
 
     private @Nullable RequestReplay requestReplay;
     private volatile int moveCount;
-    private boolean isRouted;
+    private volatile boolean isRouted;
     private boolean isMoving;
     private boolean expectsRowLocks;
 
@@ -93,6 +93,10 @@ public final class SessionMigration {
         return recorder.hasOnlyRead();
     }
 
+    public boolean holdsNamedLocks() {
+        return userLocks.hasLocks();
+    }
+
     /** Closes a session that may continue on another node, and keeps its locks for the takeover. */
     public void closeForMove() {
         isMoving = true;
@@ -111,9 +115,24 @@ public final class SessionMigration {
      */
     public void importSettings(
             byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        importSettings(encodedSettings, encodedSettings, newMoveCount, resultHandler, errorHandler);
+    }
+
+    /** Starts from the {@code baseSettings} of a transaction, but with the named locks of {@code latestSettings}. */
+    public void importSettings(
+            byte[] baseSettings,
+            byte[] latestSettings,
+            int newMoveCount,
+            Runnable resultHandler,
+            Consumer<SqlException> errorHandler) {
         moveCount = newMoveCount;
         if (tryReplaceEarlierSession(errorHandler)) {
-            loadSettings(encodedSettings, this::takeOverNamedLocks, resultHandler, errorHandler);
+            loadSettings(
+                    baseSettings,
+                    base -> takeOverNamedLocks(SessionSettings.decode(latestSettings))
+                            .thenApply(_ -> base),
+                    resultHandler,
+                    errorHandler);
         }
     }
 
@@ -184,6 +203,11 @@ public final class SessionMigration {
         session.getState().getTransaction().abort();
     }
 
+    /** Any thread may call it. */
+    boolean isRouted() {
+        return isRouted;
+    }
+
     int getMoveCount() {
         return moveCount;
     }
@@ -216,7 +240,7 @@ public final class SessionMigration {
         userLocks.setMoveCount(moveCount);
         boolean isLatest = engine.getSessions().tryReplaceEarlierSession(session);
         if (!isLatest) {
-            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again"));
+            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again or was killed"));
         }
         return isLatest;
     }

@@ -1,10 +1,14 @@
 package io.blipdb.sql.session;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,8 +18,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The open sessions of a node, by connection id. Thread-safe. */
 final class SessionRegistry {
+    private static final Duration KILL_RETENTION = Duration.ofMinutes(30);
+    private static final int MAX_KILLED_ID_COUNT = 50_000;
+
     /** What a KILL asks for, with what the check of its privilege needs. */
-    record KillRequest(long connectionId, boolean queryOnly, String userName, boolean hasSuper) {}
+    record KillRequest(long connectionId, boolean queryOnly, String userName, boolean hasSuper) {
+        /** Returns the notice that a routed connection has been killed. No account has its empty user name. */
+        static KillRequest createNotice(long connectionId) {
+            return new KillRequest(connectionId, false, "", true);
+        }
+
+        @JsonIgnore
+        boolean isNotice() {
+            return userName.isEmpty();
+        }
+    }
 
     enum KillOutcome {
         NOT_FOUND,
@@ -25,6 +42,13 @@ final class SessionRegistry {
 
     private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
     private final ConnectionIds ids;
+
+    /** The routed connections that must not resume here, although their router may not know that they were killed. */
+    private final Cache<Long, Boolean> killedIds = Caffeine.newBuilder()
+            .expireAfterWrite(KILL_RETENTION)
+            .maximumSize(MAX_KILLED_ID_COUNT)
+            .build();
+
     private final Map<Session, AccountIdentity> accountsBySession = new HashMap<>();
     private final Multiset<AccountIdentity> connectedAccounts = HashMultiset.create();
 
@@ -34,7 +58,7 @@ final class SessionRegistry {
     }
 
     long allocateId() {
-        return ids.allocateId(sessions::containsKey);
+        return ids.allocateId(id -> sessions.containsKey(id) || isKilled(id));
     }
 
     void reserveId(long id) {
@@ -46,14 +70,15 @@ final class SessionRegistry {
         sessions.putIfAbsent(session.getId(), session);
     }
 
-    /** Closes the session that the connection had here before. Returns false if that is from a later move. */
+    /** Closes the session that the connection had here before. Returns false if that is from a later move, or after KILL. */
     boolean tryReplaceEarlierSession(Session session) {
         Session previous;
         synchronized (this) {
             previous = sessions.get(session.getId());
-            if (previous != null
+            boolean hasMovedAgain = previous != null
                     && previous.getMigration().getMoveCount()
-                            > session.getMigration().getMoveCount()) {
+                            > session.getMigration().getMoveCount();
+            if (hasMovedAgain || isKilled(session.getId())) {
                 return false;
             }
             sessions.put(session.getId(), session);
@@ -94,6 +119,9 @@ final class SessionRegistry {
 
     /** Executes KILL on this node. It needs SUPER for the connections of other users. */
     KillOutcome killSession(KillRequest request) {
+        if (request.isNotice()) {
+            recordKill(request.connectionId());
+        }
         Session target = sessions.get(request.connectionId());
         if (target == null) {
             return KillOutcome.NOT_FOUND;
@@ -107,6 +135,15 @@ final class SessionRegistry {
             target.getClient().disconnect();
         }
         return KillOutcome.KILLED;
+    }
+
+    /** The monitor orders it with {@link #tryReplaceEarlierSession}: a session is either refused there, or found afterwards. */
+    private synchronized void recordKill(long id) {
+        killedIds.put(id, true);
+    }
+
+    private boolean isKilled(long id) {
+        return killedIds.getIfPresent(id) != null;
     }
 
     private synchronized void uncountConnection(Session session) {

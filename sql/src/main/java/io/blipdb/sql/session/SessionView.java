@@ -2,12 +2,15 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
+import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.SequenceAccess;
 import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -116,12 +119,22 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         return isComplete;
     }
 
+    /** A moved session takes its locks over before its replay, which therefore needs only the recorded result. */
     @Override
     public boolean acquireNamedLock(String name, Duration timeout) {
-        context.beginExternalEffect();
-        context.preventRepetition();
-        context.confirmLogin();
-        return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly);
+        if (context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4) {
+            context.beginExternalEffect();
+        }
+        long nameHash = Hashing.sha256().hashUnencodedChars(name).asLong();
+        long result = context.getInputs()
+                .getValue(new StatementInputs.Source(StatementInputs.Kind.NAMED_LOCK, nameHash, 1), Long.class, () -> {
+                    context.pinRequest();
+                    context.preventRepetition();
+                    context.confirmLogin();
+                    return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly) ? 1L : 0L;
+                });
+        session.getRecorder().noteNamedLock();
+        return result == 1;
     }
 
     @Override

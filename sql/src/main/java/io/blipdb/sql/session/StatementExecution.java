@@ -483,6 +483,7 @@ final class StatementExecution {
     private boolean canReplayAfter(Throwable cause) {
         return Failures.hasReason(cause, TransactionException.Reason.CONFLICT)
                 && session.getRecorder().findRecord() != null
+                && (request.findReplay() != null || !session.getRecorder().hasRequestedNamedLock())
                 && attempt.isRepeatable()
                 && !control.isInterrupted()
                 && request.getReplayCount()

@@ -24,6 +24,7 @@ final class TransactionRecorder {
     private @Nullable TransactionRecord record;
     private int transactionNumber;
     private boolean hasOnlyRead = true;
+    private boolean hasRequestedNamedLock;
     private int exportedStatementCount;
     private long exportedSettingsVersion;
 
@@ -64,6 +65,7 @@ final class TransactionRecorder {
         discardRecord();
         isActive = false;
         hasOnlyRead = true;
+        hasRequestedNamedLock = false;
         exportedStatementCount = 0;
     }
 
@@ -85,6 +87,15 @@ final class TransactionRecorder {
         if (isActive && (plan.changesData() || plan.hasLockingRead())) {
             hasOnlyRead = false;
         }
+    }
+
+    void noteNamedLock() {
+        hasRequestedNamedLock |= isActive;
+    }
+
+    /** Returns whether the transaction has called GET_LOCK. It is then replayed for a move, but not after a conflict. */
+    boolean hasRequestedNamedLock() {
+        return hasRequestedNamedLock;
     }
 
     void addStatement(StatementRequest request, StatementTrace trace, long inputBytes) {

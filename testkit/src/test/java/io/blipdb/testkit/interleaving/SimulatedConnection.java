@@ -58,6 +58,18 @@ final class SimulatedConnection implements Client {
         return result;
     }
 
+    /** Resumes a moved session. The result is the error number, or 0. */
+    CompletableFuture<Integer> importSettings(byte[] settings, int moveCount) {
+        var errorNumber = new CompletableFuture<Integer>();
+        session.getMigration()
+                .importSettings(
+                        settings,
+                        moveCount,
+                        () -> errorNumber.complete(0),
+                        error -> errorNumber.complete(error.getCode().getNumber()));
+        return errorNumber;
+    }
+
     CompletableFuture<Response> submitStatement(String sql) {
         response = new CompletableFuture<>();
         eventLoop.execute(() -> session.executeText(sql));

@@ -189,16 +189,7 @@ class SingleServerBehaviorTest {
     }
 
     private int importSettings(SimulatedConnection connection, byte[] settings, int moveCount) {
-        var errorNumber = new CompletableFuture<Integer>();
-        connection
-                .getSession()
-                .getMigration()
-                .importSettings(
-                        settings,
-                        moveCount,
-                        () -> errorNumber.complete(0),
-                        error -> errorNumber.complete(error.getCode().getNumber()));
-        return cluster.awaitResult(errorNumber);
+        return cluster.awaitResult(connection.importSettings(settings, moveCount));
     }
 
     private void execute(SimulatedConnection connection, String... statements) {

@@ -15,6 +15,7 @@ import io.blipdb.sql.catalog.LockRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,6 +81,7 @@ public final class NamedLockService implements AutoCloseable {
      *     itself to the given writer of their rows; it returns whether they were
      */
     boolean tryAcquireLocks(Collection<String> names, SessionLocks owner, Predicate<Consumer<Transaction>> committer) {
+        discardMovedClaims(names, owner);
         Claim pendingClaim = new Claim(owner, 0);
         LockRecord lock = createRecord(owner);
         try {
@@ -176,6 +178,29 @@ public final class NamedLockService implements AutoCloseable {
                         : existing));
     }
 
+    /** A claim outlasts the move of its session, which may since have released the lock on another node. */
+    private void discardMovedClaims(Collection<String> names, SessionLocks claimant) {
+        Map<String, Claim> otherClaims = new HashMap<>();
+        for (String name : names) {
+            Claim claim = claims.get(name);
+            if (claim != null && claim.owner().getConnectionId() != claimant.getConnectionId()) {
+                otherClaims.put(name, claim);
+            }
+        }
+        if (!otherClaims.isEmpty()) {
+            transactionManager.executeBlocking(Transaction::getSnapshotSeqno);
+            otherClaims.forEach(this::discardClaimIfLost);
+        }
+    }
+
+    private void discardClaimIfLost(String name, Claim claim) {
+        if (claim.acquisitionNumber() > 0
+                && (claim.owner().hasLeftPrimary() || isTakenOver(name))
+                && claims.remove(name, claim)) {
+            claim.owner().reportLockLoss();
+        }
+    }
+
     private void removeClaims(List<String> names, SessionLocks owner) {
         names.forEach(name ->
                 claims.computeIfPresent(name, (_, claim) -> claim.owner().equals(owner) ? null : claim));
@@ -183,13 +208,7 @@ public final class NamedLockService implements AutoCloseable {
 
     private void reconcileLocks() {
         try {
-            claims.forEach((name, claim) -> {
-                if (claim.acquisitionNumber() > 0
-                        && (claim.owner().hasLeftPrimary() || isTakenOver(name))
-                        && claims.remove(name, claim)) {
-                    claim.owner().reportLockLoss();
-                }
-            });
+            claims.forEach(this::discardClaimIfLost);
             List<String> unclaimedNames = transactionManager.isPrimary() ? listUnclaimedNames() : List.of();
             if (!unclaimedNames.isEmpty()) {
                 deleteUnclaimedRecords(unclaimedNames);
