@@ -140,7 +140,8 @@ final class SessionResumer {
         if (isProbe) {
             migration.importCopy(settings, moveCount, guardedStep, this::handleImportError);
         } else {
-            migration.importSettings(settings, resumed.settings().session(), moveCount, guardedStep, this::handleImportError);
+            migration.importSettings(
+                    settings, resumed.settings().session(), moveCount, guardedStep, this::handleImportError);
         }
     }
 

@@ -29,6 +29,9 @@ final class GrantStatements {
     private static final ImmutableSet<String> MONITOR_PRIVILEGE_NAMES =
             ImmutableSet.of("BINLOG MONITOR", "SLAVE MONITOR", "REPLICA MONITOR");
 
+    /** MariaDB's DELETE HISTORY applies only to system-versioned tables, which cannot exist here. */
+    private static final ImmutableSet<String> EMPTY_PRIVILEGE_NAMES = ImmutableSet.of("USAGE", "DELETE HISTORY");
+
     private GrantStatements() {}
 
     static void grantPrivileges(AccountStatement.Grant statement, DefinitionContext context) {
@@ -175,7 +178,7 @@ final class GrantStatements {
         for (String name : names) {
             if (name.equals("ALL")) {
                 privileges.addAll(Privilege.getAll(level));
-            } else if (!name.equals("USAGE")) {
+            } else if (!EMPTY_PRIVILEGE_NAMES.contains(name)) {
                 privileges.add(parsePrivilege(
                         MONITOR_PRIVILEGE_NAMES.contains(name) ? Privilege.REPLICATION_CLIENT.getSqlName() : name,
                         level));

@@ -47,7 +47,9 @@ final class RoleParser {
     }
 
     static AccountStatement parseSetDefaultRole(TokenCursor tokens) {
-        return new AccountStatement.SetDefaultRoles(parseSelection(tokens), parseNamesAfter(tokens, "TO"));
+        // MariaDB has FOR instead of TO.
+        return new AccountStatement.SetDefaultRoles(
+                parseSelection(tokens), tokens.accept("FOR") ? parseNames(tokens) : parseNamesAfter(tokens, "TO"));
     }
 
     static RoleSelection parseSelection(TokenCursor tokens) {

@@ -146,8 +146,8 @@ final class PeerSessions implements AutoCloseable {
         if (request != null) {
             outcomesByRequestId
                     .get(message.requestId(), _ -> killLocalSession(request))
-                    .thenAccept(
-                            outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
+                    .thenAccept(outcome ->
+                            sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
         } else if (message.outcome() != null && kill != null) {
             recordOutcome(kill, message.outcome());
             kill.silentPeerIds().remove(senderId);

@@ -240,7 +240,8 @@ public final class SessionMigration {
         userLocks.setMoveCount(moveCount);
         boolean isLatest = engine.getSessions().tryReplaceEarlierSession(session);
         if (!isLatest) {
-            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again or was killed"));
+            errorHandler.accept(
+                    SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again or was killed"));
         }
         return isLatest;
     }

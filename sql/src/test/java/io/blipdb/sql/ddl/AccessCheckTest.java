@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected values are those of MySQL 8.4. */
 class AccessCheckTest {
@@ -152,6 +153,18 @@ class AccessCheckTest {
 
         assertThat(clerk.query(sql)).containsExactly("'clerk'@'%' seat id SELECT YES");
         assertThat(root.query(sql)).hasSize(2).contains("'other'@'%' seat price SELECT NO");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GRANT `reader` TO `other`@`%`; SET DEFAULT ROLE `reader` FOR `other`@`%`",
+                "GRANT SELECT, TRIGGER, DELETE HISTORY ON `test`.* TO `other`@`%`"
+            })
+    void grantsThatMariaDbPrintsGiveAccess(String sql) {
+        root.execute(sql);
+        assertThat(database.connect("other", "", null).queryRow("SELECT id FROM test.seat"))
+                .isEqualTo("1");
     }
 
     @Test

@@ -40,7 +40,8 @@ class MovedSessionTest {
         SimulatedConnection administrator = cluster.openConnection(1);
         cluster.executeStatement(administrator, "CREATE USER clerk");
         cluster.executeStatement(administrator, "KILL QUERY " + session.getId());
-        CompletableFuture<Response> kill = cluster.openConnection(1, "clerk").submitStatement("KILL " + session.getId());
+        CompletableFuture<Response> kill =
+                cluster.openConnection(1, "clerk").submitStatement("KILL " + session.getId());
         assertThat(cluster.awaitResult(kill).errorNumber()).isEqualTo(1095);
 
         assertThat(resumeSession(cluster.reopenConnection(2, session.getId()), settings))
