@@ -24,6 +24,9 @@ import java.util.regex.Pattern;
 record Outcome(int errorCode, long updateCount, List<String> columns, List<String> rows, Set<Integer> warningCodes) {
     /** How much of an outcome is compared. Values and error codes always are. */
     enum Detail {
+        /** Ignores the labels and types of columns. */
+        VALUES,
+
         /** Ignores the width of types, which in MySQL depends on whether the plan uses a temporary table. */
         TYPE_FAMILIES,
         TYPES,
@@ -56,7 +59,9 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
             throws SQLException {
         try (Statement statement = protocol.executeStatement(connection, sql)) {
             ResultSet result = statement.getResultSet();
-            List<String> columns = result == null ? List.of() : describeColumns(result.getMetaData(), sql, detail);
+            List<String> columns = result == null || detail == Detail.VALUES
+                    ? List.of()
+                    : describeColumns(result.getMetaData(), sql, detail);
             List<String> rows = result == null ? new ArrayList<>() : readRows(result, protocol);
             if (!isOrdered(sql)) {
                 Collections.sort(rows);

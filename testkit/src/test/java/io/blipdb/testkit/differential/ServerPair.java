@@ -7,14 +7,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** Runs each statement on MySQL and on BlipDB, and collects the differences. */
 final class ServerPair implements AutoCloseable {
+    private static final int INTERNAL_ERROR_CODE = 1105;
+
     private final Connection mysql;
     private final Connection blipdb;
     private final List<String> differences = new ArrayList<>();
@@ -38,13 +44,55 @@ final class ServerPair implements AutoCloseable {
         return (double) errorCount / statementCount;
     }
 
+    /** Returns the number of statements that MySQL rejected. */
+    int getErrorCount() {
+        return errorCount;
+    }
+
+    /** Returns the first column of {@code query} on MySQL. */
+    List<String> listReferenceValues(String query) throws SQLException {
+        List<String> values = new ArrayList<>();
+        try (Statement statement = mysql.createStatement();
+                ResultSet result = statement.executeQuery(query)) {
+            while (result.next()) {
+                values.add(result.getString(1));
+            }
+        }
+        return values;
+    }
+
     /** Returns whether both servers gave the same outcome. */
     boolean compareStatement(String sql, Outcome.Detail detail) {
         List<String> errorMessages = Collections.synchronizedList(new ArrayList<>());
         CompletableFuture<Outcome> reference =
                 CompletableFuture.supplyAsync(() -> executeStatement(mysql, sql, detail, errorMessages));
         Outcome actual = executeStatement(blipdb, sql, detail, errorMessages);
-        Outcome expected = reference.join();
+        return recordOutcomes(sql, reference.join(), actual, errorMessages);
+    }
+
+    /**
+     * Returns whether {@code sql} gave the same values on both servers, or any error on both.
+     *
+     * @param isLimitOfMySql selects the error codes of MySQL after which BlipDB does not get the statement
+     * @param toleratedErrorCodes errors of BlipDB that are not recorded as a difference
+     */
+    boolean compareSuccess(String sql, IntPredicate isLimitOfMySql, Set<Integer> toleratedErrorCodes) {
+        List<String> errorMessages = new ArrayList<>();
+        Outcome expected = executeStatement(mysql, sql, Outcome.Detail.VALUES, errorMessages);
+        if (isLimitOfMySql.test(expected.errorCode())) {
+            errorCount++;
+            return true;
+        }
+        Outcome actual = executeStatement(blipdb, sql, Outcome.Detail.VALUES, errorMessages);
+        if (expected.errorCode() == 0 && toleratedErrorCodes.contains(actual.errorCode())) {
+            return false;
+        }
+        boolean bothRefused =
+                expected.errorCode() != 0 && actual.errorCode() != 0 && actual.errorCode() != INTERNAL_ERROR_CODE;
+        return recordOutcomes(sql, expected, bothRefused ? expected : actual, errorMessages);
+    }
+
+    private boolean recordOutcomes(String sql, Outcome expected, Outcome actual, List<String> errorMessages) {
         transcript.add(sql + ";");
         statementCount++;
         errorCount += expected.errorCode() == 0 ? 0 : 1;
