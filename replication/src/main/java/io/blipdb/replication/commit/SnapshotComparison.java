@@ -1,5 +1,7 @@
 package io.blipdb.replication.commit;
 
+import io.blipdb.replication.certification.CatalogHistory;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.certification.Access;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from the contents of two snapshots whether a commit between them conflicts with an access. It needs no
  * history in memory, so a transaction may be arbitrarily old. A change that was reverted in between is not seen; the
- * transaction's reads are then still correct at its position in the total order.
+ * transaction's reads are then still correct at its position in the total order. The catalog is the exception, since
+ * its editors write values unchanged in order to fail concurrent transactions.
  */
 final class SnapshotComparison {
     private static final int KEYS_PER_PROGRESS_CALL = 64;
@@ -23,10 +26,17 @@ final class SnapshotComparison {
     private final SharedSnapshot newer;
     private final DeltaEvaluator rowFormat;
     private final Runnable progressListener;
+
+    /** The catalog keys that were written between the snapshots, or null if they are not known. */
+    private final @Nullable List<byte[]> writtenCatalogKeys;
+
     private long comparedKeyCount;
 
     SnapshotComparison(
-            SharedSnapshot older, SharedSnapshot newer, DeltaEvaluator rowFormat, Runnable progressListener) {
+            SharedSnapshot older, SharedSnapshot newer, DeltaEvaluator rowFormat, CatalogHistory catalogHistory, Runnable progressListener) {
+        this.writtenCatalogKeys = older.getCatalogVersion() == newer.getCatalogVersion()
+                ? List.of()
+                : catalogHistory.findChangedKeys(older.getCatalogVersion(), newer.getCatalogVersion());
         this.older = older;
         this.newer = newer;
         this.rowFormat = rowFormat;
@@ -38,7 +48,15 @@ final class SnapshotComparison {
         if (!lockRecordReads.isEmpty() && !LockHistory.coversInterval(older.getSeqno(), newer.getSeqno())) {
             return true;
         }
-        return hasChanged(access) || lockRecordReads.stream().anyMatch(this::hasChanged);
+        boolean isCatalog = Keys.getKeyspaceId(access.key()) == Keys.CATALOG_KEYSPACE_ID;
+        return (isCatalog ? hasCatalogWrite(access) : hasChanged(access))
+                || lockRecordReads.stream().anyMatch(this::hasChanged);
+    }
+
+    private boolean hasCatalogWrite(Access access) {
+        return writtenCatalogKeys == null
+                || writtenCatalogKeys.stream()
+                        .anyMatch(key -> access.conflictsAfter(Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL)));
     }
 
     private boolean hasChanged(Access access) {

@@ -1,5 +1,7 @@
 package io.blipdb.replication.commit;
 
+import io.blipdb.replication.certification.CatalogHistory;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
@@ -28,6 +30,7 @@ public final class Validator {
     private static final int MAX_COMPARISON_COUNT = 8;
 
     private final AppliedState appliedState;
+    private final Supplier<CatalogHistory> catalogHistory;
     private final DeltaEvaluator rowFormat;
     private final ContentionTracker contention;
     private final Executor workerExecutor;
@@ -35,11 +38,13 @@ public final class Validator {
 
     public Validator(
             AppliedState appliedState,
+            Supplier<CatalogHistory> catalogHistory,
             DeltaEvaluator rowFormat,
             ContentionTracker contention,
             Executor workerExecutor,
             Counters counters) {
         this.appliedState = appliedState;
+        this.catalogHistory = catalogHistory;
         this.rowFormat = rowFormat;
         this.contention = contention;
         this.workerExecutor = workerExecutor;
@@ -159,7 +164,7 @@ public final class Validator {
             }
             var follower = new WindowFollower(accesses, latest.getSeqno());
             compareSnapshots(
-                    uncovered, new SnapshotComparison(snapshot, latest, rowFormat, follower::searchNewCommits));
+                    uncovered, new SnapshotComparison(snapshot, latest, rowFormat, catalogHistory.get(), follower::searchNewCommits));
             follower.searchNewCommits();
             // A very large writeset moves the horizon when it is certified, long before it is in a snapshot.
             return follower.overtaken
