@@ -19,6 +19,17 @@ class MaximumTest extends ClusterFixture {
     }
 
     @Test
+    void readIncludesLaterCommitsAfterAnUnrelatedCatalogChange() {
+        Transaction older = executeOn(0, _ -> {});
+        assertCommits(executeOn(1, transaction -> {
+            transaction.put(Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), new byte[1], ColumnMask.ALL);
+            transaction.raiseMaximum(KEY, 9);
+        }));
+
+        assertThat(older.getMaximum(KEY)).isEqualTo(9);
+    }
+
+    @Test
     void deletionWithACatalogChangeIsInvisibleToAnOlderSnapshot() {
         assertCommits(executeOn(0, transaction -> transaction.raiseMaximum(KEY, 5)));
         Transaction older = executeOn(0, _ -> {});

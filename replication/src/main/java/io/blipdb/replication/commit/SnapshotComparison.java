@@ -1,11 +1,11 @@
 package io.blipdb.replication.commit;
 
-import io.blipdb.replication.certification.CatalogHistory;
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.CatalogHistory;
 import io.blipdb.replication.certification.LockHistory;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.storage.StoreCursor;
@@ -33,7 +33,11 @@ final class SnapshotComparison {
     private long comparedKeyCount;
 
     SnapshotComparison(
-            SharedSnapshot older, SharedSnapshot newer, DeltaEvaluator rowFormat, CatalogHistory catalogHistory, Runnable progressListener) {
+            SharedSnapshot older,
+            SharedSnapshot newer,
+            DeltaEvaluator rowFormat,
+            CatalogHistory catalogHistory,
+            Runnable progressListener) {
         this.writtenCatalogKeys = older.getCatalogVersion() == newer.getCatalogVersion()
                 ? List.of()
                 : catalogHistory.findChangedKeys(older.getCatalogVersion(), newer.getCatalogVersion());

@@ -1,13 +1,12 @@
 package io.blipdb.replication.commit;
 
-import io.blipdb.replication.certification.CatalogHistory;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.CatalogHistory;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.ContentionTracker;
@@ -19,6 +18,7 @@ import io.blipdb.storage.CacheMissException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks at the origin that nothing committed since a snapshot conflicts with a transaction's accesses. */
@@ -164,7 +164,9 @@ public final class Validator {
             }
             var follower = new WindowFollower(accesses, latest.getSeqno());
             compareSnapshots(
-                    uncovered, new SnapshotComparison(snapshot, latest, rowFormat, catalogHistory.get(), follower::searchNewCommits));
+                    uncovered,
+                    new SnapshotComparison(
+                            snapshot, latest, rowFormat, catalogHistory.get(), follower::searchNewCommits));
             follower.searchNewCommits();
             // A very large writeset moves the horizon when it is certified, long before it is in a snapshot.
             return follower.overtaken

@@ -109,7 +109,8 @@ public final class ReplicaCore {
                 capture,
                 ticker);
         appliedState = applier.getAppliedState();
-        var validator = new Validator(appliedState, applier::getCatalogHistory, evaluator, contention, workers, counters);
+        var validator =
+                new Validator(appliedState, applier::getCatalogHistory, evaluator, contention, workers, counters);
         services = new TransactionServices(
                 appliedState,
                 new ReadBarrier(group::requestBarrier, appliedState),

@@ -364,7 +364,7 @@ public final class ReplicatedTransaction implements Transaction {
     /** A commit may have raised the value past the transaction's own write. */
     @Override
     public long getMaximum(byte[] key) {
-        byte[] committed = snapshot.readLatestValue(key);
+        byte[] committed = snapshot.readMaximum(key);
         Write write = getData().getTable().findWrite(key, getWriteCount());
         byte[] maximum =
                 write != null && Arrays.compareUnsigned(write.value(), committed) > 0 ? write.value() : committed;

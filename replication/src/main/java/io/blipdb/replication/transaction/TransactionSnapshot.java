@@ -15,6 +15,7 @@ import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.StoreCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
@@ -88,13 +89,15 @@ final class TransactionSnapshot {
     }
 
     /**
-     * Reads the latest snapshot, unless its catalog version differs. A read of an older one traverses every version of
-     * {@code key} that was committed since.
+     * Reads a key of the maximum keyspace in the latest snapshot. After a change of the catalog, which may have deleted it,
+     * this snapshot's value counts too. A read of an older one traverses every version of {@code key} that was committed since.
      */
-    byte @Nullable [] readLatestValue(byte[] key) {
+    byte @Nullable [] readMaximum(byte[] key) {
         SharedSnapshot own = getCurrent();
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
-            return readValue(latest.getCatalogVersion() == own.getCatalogVersion() ? latest : own, key);
+            byte[] latestValue = readValue(latest, key);
+            byte[] ownValue = latest.getCatalogVersion() == own.getCatalogVersion() ? null : readValue(own, key);
+            return Arrays.compareUnsigned(ownValue, latestValue) > 0 ? ownValue : latestValue;
         }
     }
 

@@ -32,8 +32,12 @@ final class TableLockWait {
         for (TableUse use : plan.tableUses()) {
             locks.checkTableIsLocked(use, latestCatalog);
             TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
-            // A writer from before the lock may hold row locks that the holder needs. If so, it cannot commit anyway.
             boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());
+            TableLock laterLock = mayWait ? null : locks.findExcludingLock(latestCatalog, use);
+            if (laterLock != null && !keepsSnapshot(plan, transaction)) {
+                // A writer from before the lock may hold row locks that the holder needs. If so, this fails it.
+                locks.advanceSnapshot(transaction, laterLock);
+            }
             if (mayWait && isExcluded(latestCatalog, use)) {
                 throw TableLocks.createWait();
             }

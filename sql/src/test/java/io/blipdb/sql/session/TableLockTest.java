@@ -66,6 +66,18 @@ class TableLockTest {
         assertThat(other.queryRow("SELECT n FROM counter")).isEqualTo("10");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"READ", "WRITE"})
+    void holderOfARowLockInAnotherTableWaitsToo(String mode) {
+        other.execute("SET lock_wait_timeout = 1; BEGIN; SELECT * FROM parent FOR UPDATE");
+        holder.execute("LOCK TABLES price " + mode);
+
+        assertThat(other.getErrorNumber("SELECT * FROM price FOR UPDATE")).isEqualTo(1205);
+        holder.execute("UNLOCK TABLES");
+        assertThat(other.getErrorNumber("SELECT * FROM price FOR UPDATE; COMMIT"))
+                .isZero();
+    }
+
     @Test
     void writeFromBeforeLockCannotCommitDuringIt() {
         other.execute("BEGIN; INSERT INTO price VALUES (1)");
