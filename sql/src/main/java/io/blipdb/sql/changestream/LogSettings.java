@@ -35,7 +35,7 @@ public record LogSettings(Map<String, String> variables) {
     }
 
     Dialect getDialect() {
-        return Dialect.valueOf(variables.getOrDefault("binlog_dialect", Dialect.MYSQL.name()));
+        return Dialect.fromVariables(variables);
     }
 
     long getMaxFileBytes() {

@@ -15,7 +15,6 @@ import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.ConditionalActions;
-import io.blipdb.sql.ddl.table.ExpressionRules;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -79,9 +78,9 @@ final class AlterTableStatement {
         }
         if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
             requireDefaultSettings(target, session);
-            if (editor.hasBinaryLog()) {
-                requireRepeatableColumns(table, target);
-            }
+        }
+        if (editor.hasBinaryLog()) {
+            LoggedAlteration.requireRepeatableActions(table, target, statement.actions(), editor);
         }
         QualifiedName newName = table.getQualifiedName();
         for (AlterAction action : statement.actions()) {
@@ -142,16 +141,6 @@ final class AlterTableStatement {
                     throw SqlException.unsupported(
                             "computing column " + column.name() + " for existing rows under " + name + " = " + value);
                 }
-            }
-        }
-    }
-
-    /** The binary log gets the statement, and not the values that it gives to existing rows. */
-    private static void requireRepeatableColumns(Table table, Table target) {
-        for (Column column : target.getDeclaredColumns()) {
-            if (column.slot() >= table.getDefinition().nextSlot() && !ExpressionRules.isRepeatable(target, column)) {
-                throw SqlException.unsupported(
-                        "generating column " + column.name() + " for existing rows while the binary log is on");
             }
         }
     }

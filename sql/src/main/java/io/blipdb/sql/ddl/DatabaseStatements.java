@@ -5,6 +5,7 @@ import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.TableEdits;
@@ -12,6 +13,7 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -31,6 +33,15 @@ final class DatabaseStatements {
             boolean exists = editor.getOriginalCatalog().findDatabase(name) != null;
             if (!exists) {
                 editor.putDatabase(database);
+                if (database.collation() == Collation.DEFAULT && DefinitionContext.logsForMariaDb(editor)) {
+                    // The event cannot name this collation as the server's, so the text has to imply it.
+                    context.logStatement(
+                            editor,
+                            () -> "CREATE DATABASE %s%s CHARSET utf8mb4"
+                                    .formatted(
+                                            statement.ifNotExists() ? "IF NOT EXISTS " : "",
+                                            SqlQuoting.quoteIdentifier(name)));
+                }
             }
             return exists;
         });

@@ -12,6 +12,7 @@ import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.changestream.format.Dialect;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
@@ -21,6 +22,8 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
@@ -131,7 +134,7 @@ record DefinitionContext(
             try {
                 return transactions.executeEdit(editor -> {
                     checkAccountExists(editor);
-                    logStatement(editor, session::getStatementText);
+                    logText(editor, session::getStatementText, getVariableText("sql_mode"));
                     T result = body.apply(editor);
                     if (!session.admitDefinition(
                             editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
@@ -145,13 +148,27 @@ record DefinitionContext(
         }
     }
 
-    /** Makes the result of {@code text} the statement that the binary log gets for {@code editor}. */
+    /** Makes the result of {@code text}, which is written for the default syntax, what the binary log gets for {@code editor}. */
     void logStatement(CatalogEditor editor, Supplier<String> text) {
+        logText(editor, text, ParserOptions.removeModes(getVariableText("sql_mode")));
+    }
+
+    static boolean logsForMariaDb(CatalogEditor editor) {
+        return Dialect.fromVariables(editor.getOriginalCatalog().getGlobalVariables()) == Dialect.MARIADB;
+    }
+
+    private void logText(CatalogEditor editor, Supplier<String> text, String sqlMode) {
         if (isLogged && editor.hasBinaryLog()) {
+            byte[] bytes = SqlText.encode(text.get());
+            if (logsForMariaDb(editor)) {
+                bytes = SqlText.encode(SourceDialect.ofOwnStatements(
+                                ParserOptions.ofSqlMode(sqlMode), Dialect.MARIADB_NO_PAD_COLLATION)
+                        .translateStatement(bytes));
+            }
             editor.setLoggedStatement(new LoggedStatement(
-                    SqlText.encode(text.get()),
+                    bytes,
                     Strings.nullToEmpty(names.defaultDatabase()),
-                    getVariableText("sql_mode"),
+                    sqlMode,
                     hasForeignKeyChecks(),
                     session.getTimeZone().getId(),
                     Temporals.toMicros(session.getStatementTime()),

@@ -24,7 +24,6 @@ import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +95,7 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
     private static SourceDialect createDialect(QueryEvent event) {
         QuerySettings settings = event.settings();
         boolean isAscii = CharMatcher.ascii().matchesAllOf(event.decodeAsUtf8());
+        Collation utf8mb4Collation = getCollation("default_collation_for_utf8mb4", settings.getUtf8mb4CollationId());
         AccountName invoker = settings.findInvoker();
         return new SourceDialect(
                 settings.isMariaDb(),
@@ -108,7 +108,7 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                         ? CharacterSet.ASCII
                         : getCollation("collation_connection", settings.getConnectionCollationId())
                                 .getCharacterSet(),
-                getCollation("default_collation_for_utf8mb4", settings.getUtf8mb4CollationId()),
+                utf8mb4Collation == Collation.DEFAULT ? null : utf8mb4Collation.getName(),
                 settings.hasExplicitTimestampDefaults(),
                 invoker == null ? null : SqlQuoting.quoteAccount(invoker));
     }
@@ -129,11 +129,6 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
     }
 
     private static ParserOptions getParserOptions(QueryEvent event) {
-        List<String> modes = event.listSqlModes();
-        return new ParserOptions(
-                modes.contains("ANSI_QUOTES"),
-                modes.contains("NO_BACKSLASH_ESCAPES"),
-                modes.contains("PIPES_AS_CONCAT"),
-                modes.contains("REAL_AS_FLOAT"));
+        return ParserOptions.ofModes(event.listSqlModes()::contains);
     }
 }

@@ -88,6 +88,10 @@ final class DefinitionTranslator {
         if (type.name() == DataType.Name.TIMESTAMP && !dialect.hasExplicitTimestampDefaults()) {
             translateImplicitTimestamp(column, typeEnd);
         }
+        ForeignKeyDefinition reference = findNode(ForeignKeyDefinition.class, nameEnd, end);
+        if (reference != null) {
+            edits.add(new Edit(getRange(reference).start(), getRange(reference).end(), ""));
+        }
         if (!dialect.isMariaDb()) {
             return;
         }
@@ -100,13 +104,12 @@ final class DefinitionTranslator {
                 insertText(end, " CHECK (json_valid(" + quotedName + "))");
             }
         }
-        ForeignKeyDefinition reference = findNode(ForeignKeyDefinition.class, nameEnd, end);
         if (reference != null) {
             if (statement instanceof SchemaStatement.AlterTable alter
                     && alter.actions().stream().anyMatch(AlterAction.Conditional.class::isInstance)) {
                 throw SqlException.unsupported("the REFERENCES of a column together with IF EXISTS or IF NOT EXISTS");
             }
-            moveReference(getRange(reference), quotedName, tokens, isInList);
+            addForeignKey(getRange(reference), quotedName, tokens, isInList);
         }
     }
 
@@ -137,13 +140,12 @@ final class DefinitionTranslator {
     }
 
     /** Only MariaDB makes a foreign key of a column's REFERENCES. {@code tokens} are at the end of the column. */
-    private void moveReference(TextRange reference, String quotedName, TokenCursor tokens, boolean isInList) {
+    private void addForeignKey(TextRange reference, String quotedName, TokenCursor tokens, boolean isInList) {
         if (tokens.accept("AFTER")) {
             tokens.advance();
         } else {
             tokens.accept("FIRST");
         }
-        edits.add(new Edit(reference.start(), reference.end(), ""));
         insertText(
                 tokens.peek().start(),
                 ", %sFOREIGN KEY (%s) %s "
@@ -152,12 +154,11 @@ final class DefinitionTranslator {
     }
 
     private boolean needsCollation(@Nullable String characterSetName) {
-        return CharacterSet.UTF8MB4.getName().equalsIgnoreCase(characterSetName)
-                && dialect.utf8mb4Collation() != CharacterSet.UTF8MB4.getDefaultCollation();
+        return CharacterSet.UTF8MB4.getName().equalsIgnoreCase(characterSetName) && dialect.utf8mb4Collation() != null;
     }
 
     private void insertCollation(int offset) {
-        insertText(offset, " COLLATE " + dialect.utf8mb4Collation().getName() + " ");
+        insertText(offset, " COLLATE " + dialect.utf8mb4Collation() + " ");
     }
 
     private void insertText(int offset, String text) {
@@ -166,7 +167,7 @@ final class DefinitionTranslator {
 
     /** Insertions at one offset keep their order. */
     private String applyEdits() {
-        edits.sort(Comparator.comparingInt(Edit::start));
+        edits.sort(Comparator.comparingInt(Edit::start).thenComparingInt(Edit::end));
         var text = new StringBuilder();
         int previousEnd = 0;
         for (Edit edit : edits) {

@@ -1,13 +1,12 @@
 package io.blipdb.sql.parser;
 
 import io.blipdb.sql.type.CharacterSet;
-import io.blipdb.sql.type.Collation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What decides the meaning of a statement on the server that logged it.
  *
- * @param utf8mb4Collation the collation that {@code CHARSET utf8mb4} implies
+ * @param utf8mb4Collation the collation that {@code CHARSET utf8mb4} implies, by name; null if the reader of the result implies it too
  * @param quotedInvoker the account that CURRENT_USER stands for; null if unknown
  */
 public record SourceDialect(
@@ -15,10 +14,15 @@ public record SourceDialect(
         ParserOptions options,
         CharacterSet clientCharacterSet,
         CharacterSet connectionCharacterSet,
-        Collation utf8mb4Collation,
+        @Nullable String utf8mb4Collation,
         boolean hasExplicitTimestampDefaults,
         @Nullable String quotedInvoker) {
-    /** Returns a statement that means here what {@code text} meant there, or throws. */
+    /** Returns BlipDB's own dialect, for a reader that calls BlipDB's default collation {@code collationName}. */
+    public static SourceDialect ofOwnStatements(ParserOptions options, String collationName) {
+        return new SourceDialect(false, options, CharacterSet.UTF8MB4, CharacterSet.UTF8MB4, collationName, true, null);
+    }
+
+    /** Returns a statement that spells out what {@code text} meant on that server, or throws. */
     public String translateStatement(byte[] text) {
         String sql = clientCharacterSet == CharacterSet.LATIN1
                 ? clientCharacterSet.decode(text)

@@ -1,10 +1,16 @@
 package io.blipdb.testkit.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import io.blipdb.testkit.operations.SourceServer.Product;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -19,10 +25,46 @@ final class ReplicationScenarios {
      * @param tableName the only table that they create
      * @param altersTable false if they only create the table and change its rows, which every replica must apply
      */
-    record Scenario(String tableName, List<String> statements, boolean altersTable) {}
+    record Scenario(String tableName, List<String> statements, boolean altersTable) {
+        void executeUnlessRefused(Connection source) {
+            for (String sql : statements) {
+                try {
+                    Operator.executeSql(source, sql);
+                } catch (SQLException refusal) {
+                    assertThat(refusal.getErrorCode())
+                            .as("%s: %s", sql, refusal)
+                            .isPositive();
+                }
+            }
+        }
+
+        /** Describes the outcome, unless the table exists and is equal on both sides, and {@code error} is empty. */
+        Optional<String> findFailure(String error, List<String> sourceLines, List<String> replicaLines) {
+            return !sourceLines.isEmpty() && error.isEmpty() && replicaLines.equals(sourceLines)
+                    ? Optional.empty()
+                    : Optional.of("%s%n  error: %s%n  only on the source: %s%n  only on the replica: %s"
+                            .formatted(
+                                    String.join("; ", statements),
+                                    error,
+                                    describeDifference(sourceLines, replicaLines),
+                                    describeDifference(replicaLines, sourceLines)));
+        }
+
+        private static List<String> describeDifference(List<String> lines, List<String> otherLines) {
+            return lines.stream()
+                    .filter(line -> !otherLines.contains(line))
+                    .map(line -> Ascii.truncate(line, 200, "..."))
+                    .toList();
+        }
+    }
 
     /** {@code values} are those of the whole {@code group}, so some of them do not fit. */
     private record ColumnType(String group, String sql, List<String> values) {}
+
+    /** The properties select other scenarios than those of CI, and more of them. */
+    static final long SEED = Long.getLong("replication.seed", 1);
+
+    static final int ALTER_COUNT = Integer.getInteger("replication.scenarios", 100);
 
     /** Each entry has the name of a group, its types and its values. */
     private static final String COMMON_TYPES = """

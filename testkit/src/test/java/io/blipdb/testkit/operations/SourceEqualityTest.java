@@ -1,15 +1,14 @@
 package io.blipdb.testkit.operations;
 
-import static io.blipdb.testkit.operations.Operator.executeSql;
+import static io.blipdb.testkit.operations.ReplicationScenarios.ALTER_COUNT;
+import static io.blipdb.testkit.operations.ReplicationScenarios.SEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.blipdb.testkit.operations.ReplicationScenarios.Scenario;
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,14 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/**
- * Generated statements on a followed server give equal tables, or a stop at the ALTER TABLE that cannot be reproduced.
- * {@code -Dreplication.seed} and {@code -Dreplication.scenarios} select others and more of them.
- */
+/** Generated statements on a followed server give equal tables, or a stop at the ALTER TABLE that cannot be reproduced. */
 class SourceEqualityTest {
-    private static final long SEED = Long.getLong("replication.seed", 1);
-    private static final int ALTER_COUNT = Integer.getInteger("replication.scenarios", 100);
-
     /** Error 1105 is an unexpected exception, which names no cause. */
     private static final Pattern ALTER_STOP =
             Pattern.compile("(?!1105)\\d+: .* \\(ALTER TABLE .*\\): .+", Pattern.DOTALL);
@@ -44,7 +37,7 @@ class SourceEqualityTest {
             Map<Scenario, List<String>> endPositions = new LinkedHashMap<>();
             for (Scenario scenario :
                     Iterables.concat(generator.createRowScenarios(), generator.createAlterScenarios(ALTER_COUNT))) {
-                scenario.statements().forEach(sql -> executeUnlessRefused(source, sql));
+                scenario.executeUnlessRefused(source);
                 endPositions.put(scenario, followed.getSource().readLogEnd());
             }
             for (Map.Entry<Scenario, List<String>> entry : endPositions.entrySet()) {
@@ -57,35 +50,15 @@ class SourceEqualityTest {
                     alterStopCount++;
                     continue;
                 }
-                List<String> expected = TableContents.readTable(source, "shop", scenario.tableName());
-                List<String> actual = TableContents.readTable(replica, "shop", scenario.tableName());
-                if (expected.isEmpty() || !error.isEmpty() || !actual.equals(expected)) {
-                    failures.add("%s%n  error: %s%n  only on the source: %s%n  only on BlipDB: %s"
-                            .formatted(
-                                    String.join("; ", scenario.statements()),
-                                    error,
-                                    describeDifference(expected, actual),
-                                    describeDifference(actual, expected)));
-                }
+                scenario.findFailure(
+                                error,
+                                TableContents.readTable(source, "shop", scenario.tableName()),
+                                TableContents.readTable(replica, "shop", scenario.tableName()))
+                        .ifPresent(failures::add);
             }
         }
 
         assertThat(String.join("\n", failures)).as("%s, seed %d", product, SEED).isEmpty();
         assertThat(alterStopCount).as("stops at ALTER TABLE").isLessThan(ALTER_COUNT / 2);
-    }
-
-    private static void executeUnlessRefused(Connection source, String sql) {
-        try {
-            executeSql(source, sql);
-        } catch (SQLException refusal) {
-            assertThat(refusal.getErrorCode()).as("%s: %s", sql, refusal).isPositive();
-        }
-    }
-
-    private static List<String> describeDifference(List<String> lines, List<String> otherLines) {
-        return lines.stream()
-                .filter(line -> !otherLines.contains(line))
-                .map(line -> Ascii.truncate(line, 200, "..."))
-                .toList();
     }
 }

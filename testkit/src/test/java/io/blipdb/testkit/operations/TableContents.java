@@ -35,6 +35,7 @@ final class TableContents {
         String template = switch (dataType) {
             // The text of these types omits digits.
             case "float", "double" -> "CAST(`%1$s` AS DOUBLE)";
+            case "json" -> "HEX(CONCAT(`%1$s`))";
             case "enum", "set" -> "CONCAT(CAST(`%1$s` + 0 AS UNSIGNED), ':', HEX(`%1$s`))";
             case "char", "varchar", "binary", "varbinary", "bit", "point" -> "HEX(`%1$s`)";
             default -> dataType.matches(".*(text|blob)") ? "HEX(`%1$s`)" : "CONCAT(`%1$s`)";

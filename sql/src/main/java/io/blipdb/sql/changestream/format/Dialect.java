@@ -1,12 +1,20 @@
 package io.blipdb.sql.changestream.format;
 
 import io.blipdb.sql.type.Collation;
+import java.util.Map;
 
 /** The kind of replica that a log is for. Other consumers read both. */
 public enum Dialect {
     MYSQL,
     /** JSON is LONGTEXT, UUID and the address types are binary, and sessions have no {@code 0900} collation. */
     MARIADB;
+
+    /** MariaDB's closest collation to {@code utf8mb4_0900_ai_ci}, which like that one does not ignore trailing spaces. */
+    public static final String MARIADB_NO_PAD_COLLATION = "utf8mb4_uca1400_nopad_ai_ci";
+
+    public static Dialect fromVariables(Map<String, String> globalVariables) {
+        return valueOf(globalVariables.getOrDefault("binlog_dialect", MYSQL.name()));
+    }
 
     int getCollationId(Collation collation) {
         boolean isKnown = this == MYSQL

@@ -19,6 +19,7 @@ import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.table.ColumnChanges;
+import io.blipdb.sql.ddl.table.ReplicatedValues;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
@@ -29,10 +30,12 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.EqualConversions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,12 @@ public final class RowConverter {
     private boolean isMigration() {
         SchemaChange change = source.getPendingChange();
         return change != null && change.isMigration();
+    }
+
+    /** Returns whether a replica will repeat the change from its statement. */
+    private boolean isLogged() {
+        SchemaChange change = source.getPendingChange();
+        return change != null && change.loggedStatement() != null;
     }
 
     /** Returns whether the target has a new AUTO_INCREMENT column, whose values come from the pending change. */
@@ -147,6 +156,11 @@ public final class RowConverter {
     /** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
     private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
         SqlType type = column.type();
+        if (value != null
+                && isLogged()
+                && !EqualConversions.findEqualValues(sourceType, type).test(value)) {
+            throw ReplicatedValues.createConversionError(source, column.name(), sourceType, type);
+        }
         if (value instanceof Number number) {
             if ((type.kind() == TypeKind.YEAR || type.kind() == TypeKind.BIT) && value instanceof Double fraction) {
                 return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
@@ -192,6 +206,9 @@ public final class RowConverter {
         Object assigned = value == null || (value == 0 && !context.hasSqlMode(KEEP_ZERO_MODE))
                 ? assignValue(column, nextValue, SqlType.BIGINT_UNSIGNED)
                 : value;
+        if (isLogged() && !Objects.equals(assigned, value)) {
+            throw ReplicatedValues.createError(source, column.name(), "replacing NULL or 0 with AUTO_INCREMENT values");
+        }
         long advanced = AutoIncrementCounter.advancePast(nextValue, (Long) requireNonNull(assigned), column.type());
         transaction.put(counterKey, Longs.toByteArray(advanced), ColumnMask.ALL);
         return assigned;

@@ -30,11 +30,7 @@ public record PlanningSettings(
 
     public static PlanningSettings of(
             @Nullable String database, SqlMode mode, Collation collation, TemporarySchema temporarySchema) {
-        ParserOptions options = new ParserOptions(
-                mode.contains("ANSI_QUOTES"),
-                mode.contains("NO_BACKSLASH_ESCAPES"),
-                mode.contains("PIPES_AS_CONCAT"),
-                mode.contains("REAL_AS_FLOAT"));
+        ParserOptions options = ParserOptions.ofModes(mode::contains);
         return INTERNER.intern(new PlanningSettings(database, mode, options, collation, temporarySchema));
     }
 

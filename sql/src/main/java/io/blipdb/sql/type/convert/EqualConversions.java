@@ -1,4 +1,4 @@
-package io.blipdb.sql.follower;
+package io.blipdb.sql.type.convert;
 
 import com.google.common.math.IntMath;
 import io.blipdb.sql.type.Members;
@@ -15,9 +15,9 @@ import java.util.regex.Pattern;
  * The values for which a change of a column's type either fails here, or stores what MySQL and MariaDB store. The three
  * differ in how they round, truncate and parse, so a conversion that is not listed is not replicated.
  */
-final class EqualConversions {
-    static final Predicate<Object> ALL_VALUES = _ -> true;
-    static final Predicate<Object> NO_VALUES = _ -> false;
+public final class EqualConversions {
+    public static final Predicate<Object> ALL_VALUES = _ -> true;
+    public static final Predicate<Object> NO_VALUES = _ -> false;
 
     private static final Pattern INTEGER_TEXT = Pattern.compile("-?\\d+");
     private static final Pattern DECIMAL_TEXT = Pattern.compile("-?\\d+(\\.\\d+)?");
@@ -27,7 +27,7 @@ final class EqualConversions {
     private EqualConversions() {}
 
     /** Returns a test for values of {@code from} that are not NULL. */
-    static Predicate<Object> findEqualValues(SqlType from, SqlType to) {
+    public static Predicate<Object> findEqualValues(SqlType from, SqlType to) {
         if (from.equals(to) || from.kind() == TypeKind.NULL) {
             return ALL_VALUES;
         }
