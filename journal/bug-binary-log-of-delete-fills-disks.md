@@ -9,6 +9,7 @@ deletes all files, gives its consumers 1236, and starts a partial copy after a l
 
 **Same mistake elsewhere:** only a row image's encoding was guarded. Any other exception of the encoder, which would stop every node, now ends the log with 1236. No input is known to cause one, so that path has no test. A failed read of the store still stops its node.
 
-**Test:** `BinaryLogSpaceTest`. A cluster that 56a8900f had left in the crash loop was started with this release, by a variant of the script.
+**Test:** `BinaryLogSpaceTest`. A variant of the script starts a cluster that 56a8900f has left in the crash loop. It failed at first: the log had
+used the ballast's space too, so the store could not open. A node that starts without its margin now deletes the binary log first.
 
 **Cost:** consumers of such a node need another node or a new snapshot. One `statvfs` pair for each write, not measured. Apply still waits when the capture of a huge deletion falls behind.

@@ -72,6 +72,7 @@ final class DataLayers implements Closeable {
     }
 
     GroupRuntime openGroup(StartMode startMode, Consumer<GroupEvent> events) throws IOException {
+        binaryLogWriter.deleteFilesIfSpaceIsShort();
         int segmentBytes = (int)
                 Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
         GroupRuntime.Options options = new GroupRuntime.Options(

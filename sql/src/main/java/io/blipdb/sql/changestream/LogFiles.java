@@ -214,17 +214,22 @@ final class LogFiles implements Closeable {
 
     /** Purges old files if the next write would use the volume's reserve, and throws if that is not enough. */
     private void reserveSpace() throws IOException {
+        if (!hasSpace(directory)) {
+            purgeFiles(Long.MAX_VALUE, Duration.ZERO);
+            if (!hasSpace(directory)) {
+                throw new IOException(
+                        "only " + (directory.toFile().getUsableSpace() >> 20) + " MiB of disk space are free");
+            }
+        }
+    }
+
+    /** Returns whether one more write to {@code directory} leaves the volume's reserve free. */
+    static boolean hasSpace(Path directory) {
         long reservedBytes = Math.clamp(
                 directory.toFile().getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE,
                 MIN_RESERVED_BYTES,
                 MAX_RESERVED_BYTES);
-        if (directory.toFile().getUsableSpace() < reservedBytes + MAX_WRITE_BYTES) {
-            purgeFiles(Long.MAX_VALUE, Duration.ZERO);
-            long usableBytes = directory.toFile().getUsableSpace();
-            if (usableBytes < reservedBytes + MAX_WRITE_BYTES) {
-                throw new IOException("only " + (usableBytes >> 20) + " MiB of disk space are free");
-            }
-        }
+        return directory.toFile().getUsableSpace() >= reservedBytes + MAX_WRITE_BYTES;
     }
 
     @SuppressWarnings("ReferenceEquality")

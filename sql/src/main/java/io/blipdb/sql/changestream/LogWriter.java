@@ -7,6 +7,7 @@ import io.blipdb.replication.CommittedWrites;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -32,6 +33,14 @@ public final class LogWriter implements ChangeSink, Closeable {
     /** Creates {@code directory} only once the log is on. */
     public LogWriter(Path directory) {
         this.directory = directory;
+    }
+
+    /** Must precede {@link #startOutput}. Opening the store and the group's log needs space that the files may hold. */
+    public void deleteFilesIfSpaceIsShort() {
+        if (Files.isDirectory(directory) && !LogFiles.hasSpace(directory)) {
+            LOGGER.warn("Deleting the binary log in {}, because its volume is short of space", directory);
+            deleteOutput();
+        }
     }
 
     @Override

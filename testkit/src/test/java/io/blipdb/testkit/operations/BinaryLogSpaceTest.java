@@ -4,12 +4,14 @@ import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.waitForLogMessage;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,32 @@ class BinaryLogSpaceTest {
             waitUntil(
                     "the node has the others' position", () -> readLogEnd(small).equals(readLogEnd(large)));
             assertThat(executeSql(small, "SELECT COUNT(*) FROM shop.documents")).containsExactly("0");
+        }
+    }
+
+    /** Release 0.2.0 stopped in this state. */
+    @Test
+    void nodeStartsOnAVolumeThatItsBinaryLogHasFilled(@TempDir Path directory) throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        LocalCluster cluster = Operator.createCluster(directory, 1);
+        LocalNode node = cluster.getNode("node1");
+        Path data = node.getConfig().dataDirectory();
+        try (var _ = new LoopVolume(directory.resolve("node1.img"), data, VOLUME_MEBIBYTES << 20);
+                cluster) {
+            cluster.start();
+            executeSql(node, "SET GLOBAL log_bin = ON");
+            BookingWriter.createTable(node);
+            executeSql(node, "INSERT INTO shop.bookings VALUES (7)");
+            Path logFile = data.resolve("binlog").resolve(readLogEnd(node).getFirst());
+            cluster.kill();
+            Files.deleteIfExists(data.resolve("ballast"));
+            assertThatThrownBy(() -> SystemCommands.runCommand("fallocate", "--length", "2G", logFile))
+                    .hasMessageContaining("No space");
+
+            cluster.start();
+
+            executeSql(node, "INSERT INTO shop.bookings VALUES (8)");
+            assertThat(executeSql(node, "SELECT id FROM shop.bookings")).containsExactly("7", "8");
         }
     }
 
