@@ -10,6 +10,7 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import java.util.List;
 
 /**
@@ -64,10 +65,10 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
             writer.writeLengthEncodedBytes(characterSet.encode(name));
         }
         SqlType type = column.type();
-        boolean isText = type.family() == TypeFamily.STRING;
-        long lengthBytes =
-                (type.zerofillWidth() == null || type.isUnpadded() ? type.getDisplayLength() : type.zerofillWidth())
-                        * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
+        // MySQL reports the JSON of a table column as binary and computed JSON as text, which drivers then decode.
+        boolean isText = type.family() == TypeFamily.STRING
+                || (type.family() == TypeFamily.JSON && origin.tableName().isEmpty());
+        long lengthBytes = getDisplayLength(column) * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
         writer.writeByte(FIXED_FIELDS_BYTES);
         writer.writeInteger((isText ? characterSet.getDefaultCollation() : Collation.BINARY).getId(), 2);
         writer.writeInteger(Math.min(lengthBytes, SqlType.LONG_LOB_BYTES), 4);
@@ -75,6 +76,20 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
         writer.writeInteger(getTypeFlags(column) | getKeyFlags(origin), 2);
         writer.writeByte(type.scale());
         writer.writeInteger(0, 2);
+    }
+
+    /** Drivers take a TINYINT of length 1 for a boolean, so only a column that is declared so keeps that length. */
+    private static long getDisplayLength(ResultColumn column) {
+        SqlType type = column.type();
+        if (type.zerofillWidth() != null && !type.isUnpadded()) {
+            return type.zerofillWidth();
+        }
+        boolean isComputed =
+                column.origin() == null || column.origin().tableName().isEmpty();
+        return (isComputed && type.kind() == TypeKind.TINYINT
+                        ? SqlType.ofInteger(TypeKind.TINYINT, type.unsigned())
+                        : type)
+                .getDisplayLength();
     }
 
     private static FieldType getFieldType(SqlType type) {

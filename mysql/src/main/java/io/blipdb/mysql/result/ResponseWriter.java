@@ -17,7 +17,6 @@ import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.codec.CellSelection;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ public final class ResponseWriter {
     private static final int STATUS_NO_BACKSLASH_ESCAPES = 1 << 9;
     private static final int MAX_WARNING_COUNT = 0xFFFF;
     private static final int MAX_MESSAGE_LENGTH = 512;
-    private static final ResultColumn PARAMETER = new ResultColumn("?", SqlType.ofVarbinary(0));
+    private static final SqlType DEFAULT_PARAMETER_TYPE = SqlType.ofVarchar(16_383);
 
     private final PacketWriter writer;
     private final Session session;
@@ -132,8 +131,10 @@ public final class ResponseWriter {
         writer.writeInteger(statement.getParameterCount(), 2);
         writer.writeInteger(0, 3);
         writer.endPacket();
-        ResultDescription parameters =
-                new ResultDescription(Collections.nCopies(statement.getParameterCount(), PARAMETER));
+        ResultDescription parameters = new ResultDescription(statement.getInitialPlan().derivedTypes().stream()
+                .map(derived -> new ResultColumn(
+                        "?", derived.type().equals(SqlType.NULL) ? DEFAULT_PARAMETER_TYPE : derived.type()))
+                .toList());
         writeDefinitions(ColumnDefinitions.of(parameters, getResultCharacterSet()));
         writeDefinitions(ColumnDefinitions.of(result, getResultCharacterSet()));
     }

@@ -9,14 +9,19 @@ import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.Decimals;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
+import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Converts binary protocol parameters to SQL values. */
@@ -79,7 +84,7 @@ final class ParameterDecoder {
                     || value.scale() > MAX_DECIMAL_TEXT_BYTES) {
                 return requireFinite(value.doubleValue());
             }
-            return value.setScale(Math.clamp(value.scale(), 0, SqlType.MAX_DECIMAL_SCALE), RoundingMode.HALF_UP);
+            return Decimals.limitScale(value.setScale(Math.max(value.scale(), 0)));
         } catch (NumberFormatException failure) {
             throw new SqlException(ErrorCode.WRONG_VALUE, "DECIMAL", text).withCause(failure);
         }
@@ -98,13 +103,17 @@ final class ParameterDecoder {
             return isDate ? ZeroDates.DATE : ZeroDates.DATETIME;
         }
         Duration timeOfDay = readTimeOfDay(fields);
-        boolean isValid = year <= 9999
-                && month >= 1
-                && month <= 12
-                && YearMonth.of(year, month).isValidDay(day)
-                && timeOfDay.toDays() == 0;
-        if (!isValid) {
+        if (year > 9999 || month > 12 || day > 31 || timeOfDay.toDays() > 0) {
             throw new SqlException(ErrorCode.INCORRECT_TEMPORAL_VALUE, "datetime", year + "-" + month + "-" + day);
+        }
+        if (month == 0 || !YearMonth.of(year, month).isValidDay(day)) {
+            // Whether a date outside the calendar is valid depends on sql_mode and on its use, as for a string.
+            String dateText = String.format(Locale.ROOT, "%04d-%02d-%02d", year, month, day);
+            return isDate
+                    ? dateText
+                    : dateText + " "
+                            + TextFormat.formatValue(
+                                    Values.inferType(timeOfDay, Collation.BINARY), timeOfDay, ZoneOffset.UTC);
         }
         LocalDate date = LocalDate.of(year, month, day);
         return isDate ? date : date.atStartOfDay().plus(timeOfDay);

@@ -86,7 +86,14 @@ public final class ExpressionBinder {
                 distinctCountFactory);
     }
 
+    /** Derives the types of the placeholders among the operands of {@code node}, for a caller that binds these itself. */
+    public void deriveParameterTypes(ExpressionNode node) {
+        context.getParameterDerivation()
+                .deriveOperands(node, operand -> bind(operand).type());
+    }
+
     private Expression bindNode(ExpressionNode node) {
+        deriveParameterTypes(node);
         return switch (node) {
             case ExpressionNode.Literal literal -> Literals.bindLiteral(literal, collation);
             case ExpressionNode.IntroducedLiteral literal -> Literals.toIntroducedConstant(literal, collation);

@@ -8,6 +8,10 @@ import io.blipdb.sql.type.SqlType;
 public interface BindingContext {
     SqlType getParameterType(int index);
 
+    default ParameterDerivation getParameterDerivation() {
+        return ParameterDerivation.DISABLED;
+    }
+
     /** Returns {@code collation_connection}, the collation of string literals. */
     Collation getConnectionCollation();
 

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 public record ParameterValue(int index, SqlType type, boolean isPlaceholder) implements Expression {
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-        return context.getParameter(index);
+        Object value = context.getParameter(index);
+        return value instanceof DeferredValue deferred ? deferred.conversion().apply(context) : value;
     }
 
     @Override

@@ -30,7 +30,6 @@ import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.CharacterSet;
-import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -276,8 +275,10 @@ final class StatementRequest {
     }
 
     private Plan planSource(StatementSource boundSource, Session session, Catalog catalog, boolean canBlock) {
-        parameters = boundSource.getParameters();
-        return boundSource.getPlan(session.getEngine().getPlanCache(), createPlanRequest(session, catalog, canBlock));
+        Plan newPlan =
+                boundSource.getPlan(session.getEngine().getPlanCache(), createPlanRequest(session, catalog, canBlock));
+        parameters = boundSource.getConvertedParameters();
+        return newPlan;
     }
 
     private PlanRequest createPlanRequest(Session session, Catalog catalog, boolean canBlock) {
@@ -327,14 +328,9 @@ final class StatementRequest {
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
         }
-        @Nullable Object[] values = new Object[statement.getParameterCount()];
-        for (int i = 0; i < values.length; i++) {
-            TypedValue variable = session.getState()
-                    .getUserVariables()
-                    .getValue(execute.variableNames().get(i));
-            values[i] = variable.getSignedValue();
-        }
         namedSql = statement.getSql();
-        return statement.bindParameters(values);
+        return statement.bindVariables(execute.variableNames().stream()
+                .map(session.getState().getUserVariables()::getValue)
+                .toList());
     }
 }

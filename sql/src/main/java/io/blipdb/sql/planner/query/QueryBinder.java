@@ -8,6 +8,7 @@ import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.SingleRow;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -23,6 +24,7 @@ import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.SetRelation;
+import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -67,9 +69,11 @@ public final class QueryBinder {
 
     public static RowLimit bindLimit(Limit limit, PlanningContext context) {
         ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY);
-        return new RowLimit(
-                binder.bind(limit.rowCount()),
-                binder.bind(Objects.requireNonNullElse(limit.offset(), ExpressionNode.Literal.ofInteger(0))));
+        ExpressionNode offset = Objects.requireNonNullElse(limit.offset(), ExpressionNode.Literal.ofInteger(0));
+        for (ExpressionNode operand : List.of(limit.rowCount(), offset)) {
+            context.getParameterDerivation().deriveFromContext(operand, SqlType.BIGINT_UNSIGNED, Usage.ROW_COUNT);
+        }
+        return new RowLimit(binder.bind(limit.rowCount()), binder.bind(offset));
     }
 
     PlanningState getState() {

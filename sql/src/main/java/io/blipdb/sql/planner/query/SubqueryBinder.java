@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.query;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Logic;
@@ -55,6 +56,7 @@ final class SubqueryBinder {
 
     /** Binds a node for which {@link #isSubquery} holds. */
     Expression bindSubquery(ExpressionNode node) {
+        scope.createExpressionBinder().deriveParameterTypes(node);
         return switch (node) {
             case ExpressionNode.ScalarSubquery(Query query) -> bindScalar(query);
             case ExpressionNode.Exists(Query query) -> {
@@ -96,7 +98,9 @@ final class SubqueryBinder {
             return Logic.negateIf(comparison.all(), bindMembership(comparison.operand(), comparison.query()));
         }
         Expression operand = scope.bindExpression(comparison.operand());
-        return bindQuery(comparison.query()).planQuantifiedComparison(comparison.operator(), operand, comparison.all());
+        SubqueryPlanner planner = bindQuery(comparison.query());
+        deriveComparedType(comparison.operand(), planner);
+        return planner.planQuantifiedComparison(comparison.operator(), operand, comparison.all());
     }
 
     private Expression bindMembership(ExpressionNode operand, Query query) {
@@ -108,8 +112,17 @@ final class SubqueryBinder {
             // MySQL compares a quotient of aggregates with all its digits.
             scope.getState().disableRounding(query);
         }
-        return bindQuery(query, true)
-                .planMembership(operands.value(), (operands.dependencies() & Dependencies.VOLATILE) != 0);
+        SubqueryPlanner planner = bindQuery(query, true);
+        deriveComparedType(operand, planner);
+        return planner.planMembership(operands.value(), (operands.dependencies() & Dependencies.VOLATILE) != 0);
+    }
+
+    private void deriveComparedType(ExpressionNode operand, SubqueryPlanner planner) {
+        scope.getState()
+                .getContext()
+                .getParameterDerivation()
+                .deriveFromContext(
+                        ConditionBinder.getElements(operand).getFirst(), planner.getFirstColumnType(), Usage.COMPARED);
     }
 
     private List<Expression> bindRow(ExpressionNode node) {

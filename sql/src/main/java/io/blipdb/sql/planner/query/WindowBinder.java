@@ -154,6 +154,7 @@ final class WindowBinder {
                     aggregate.type(),
                     aggregate.nullable());
         }
+        scope.createExpressionBinder().deriveParameterTypes(call);
         List<Expression> arguments =
                 ExpressionNodes.getChildren(call).stream().map(this::bindValue).toList();
         return switch (name + "/" + arguments.size()) {

@@ -9,10 +9,12 @@ import io.blipdb.sql.executor.window.FrameBound;
 import io.blipdb.sql.executor.window.WindowFrame;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Arithmetic;
 import io.blipdb.sql.function.temporal.IntervalArithmetic;
 import io.blipdb.sql.parser.tree.ArithmeticOperator;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.IntervalUnit;
 import io.blipdb.sql.parser.tree.WindowSpecification;
 import io.blipdb.sql.parser.tree.WindowSpecification.BoundKind;
@@ -48,7 +50,14 @@ record WindowFrameBinder(BlockScope scope, List<SortKey> orderKeys) {
             case CURRENT_ROW ->
                 countsRows ? new FrameBound.RowOffset(new Constant(0L, SqlType.BIGINT), true) : new FrameBound.Peers();
             case PRECEDING, FOLLOWING -> {
-                Expression offset = scope.bindExpression(requireNonNull(bound.offset()));
+                ExpressionNode offsetNode = requireNonNull(bound.offset());
+                if (countsRows) {
+                    scope.getState()
+                            .getContext()
+                            .getParameterDerivation()
+                            .deriveFromContext(offsetNode, SqlType.BIGINT, Usage.ROW_COUNT);
+                }
+                Expression offset = scope.bindExpression(offsetNode);
                 boolean following = bound.kind() == BoundKind.FOLLOWING;
                 yield countsRows
                         ? new FrameBound.RowOffset(offset, following)

@@ -20,9 +20,12 @@ import io.blipdb.sql.executor.write.ValuesSource;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
+import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
@@ -60,7 +63,7 @@ final class InsertPlanner {
         this.table = view == null ? resolveTable(name, context) : view.table();
         this.writer = TableWriters.createWriter(table, context);
         this.planner = new RowSourcePlanner(context, null, List.of());
-        this.binder = new AssignmentBinder(planner);
+        this.binder = new AssignmentBinder(planner, context.getParameterDerivation());
         this.target = planner.addRowImage(table, table.getName());
         this.frameOffset = target.getOffset();
         if (view != null) {
@@ -83,6 +86,9 @@ final class InsertPlanner {
                 && insert.columns().isEmpty()
                 && insert.rows().getFirst().isEmpty();
         List<ColumnWriter> columns = onlyDefaults ? List.of() : resolveColumnList(insert.columns());
+        if (query != null) {
+            deriveSelectedTypes(query, columns);
+        }
         DuplicateUpdateScope scope = new DuplicateUpdateScope(insert, table, columns, planner);
         InsertSource source = query == null ? planValues(insert.rows(), columns) : scope.planQuery(query, context);
         if (insert.onDuplicateKeyUpdate().isEmpty()) {
@@ -153,6 +159,18 @@ final class InsertPlanner {
                 duplicateUpdate,
                 returning,
                 planner.plan(null, List.of(), null).frameSize());
+    }
+
+    /** The items after a wildcard have unknown positions. */
+    private void deriveSelectedTypes(Query query, List<ColumnWriter> columns) {
+        List<SelectItem> items = query.body() instanceof QueryBody.Select select ? select.items() : List.of();
+        for (int i = 0;
+                i < Math.min(items.size(), columns.size()) && items.get(i) instanceof SelectItem.SingleColumn item;
+                i++) {
+            context.getParameterDerivation()
+                    .deriveFromContext(
+                            item.expression(), columns.get(i).getColumn().type(), Usage.SELECTED);
+        }
     }
 
     private boolean generatesAllKeys(List<ColumnWriter> listedColumns) {

@@ -38,7 +38,7 @@ final class UpdatePlanner {
                     ErrorCode.WRONG_USAGE, "UPDATE", update.orderBy().isEmpty() ? "LIMIT" : "ORDER BY");
         }
         RowSourcePlanner planner = new RowSourcePlanner(context, update.with(), update.tables());
-        AssignmentBinder binder = new AssignmentBinder(planner);
+        AssignmentBinder binder = new AssignmentBinder(planner, context.getParameterDerivation());
 
         Map<SourceTable, List<Assignment>> assignmentsByTable = new LinkedHashMap<>();
         for (Assignment assignment : update.assignments()) {

@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * An executable statement with the conditions under which it may be reused. Sessions share it.
  *
  * @param kind like {@code commitsFirst}, a copy from {@code executable}, on which each call would be megamorphic
+ * @param derivedTypes the types of the placeholders, if the statement was planned without their values
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
  * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
  * @param strict whether invalid data is an error rather than a warning
@@ -33,6 +35,7 @@ public record Plan(
         ExecutableStatement.Kind kind,
         boolean commitsFirst,
         ResultDescription description,
+        List<DerivedType> derivedTypes,
         List<RequiredPrivilege> requiredPrivileges,
         List<ViewPrivilege> viewPrivileges,
         List<byte[]> descriptorKeys,
@@ -59,6 +62,7 @@ public record Plan(
                 kind,
                 commitsFirst,
                 description,
+                derivedTypes,
                 requiredPrivileges,
                 viewPrivileges,
                 descriptorKeys,

@@ -14,7 +14,6 @@ import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -106,8 +105,7 @@ public final class PlanCache {
     /** Plans a statement that has no text, for one execution with {@code parameters}. */
     public Plan createUncachedPlan(Statement syntax, @Nullable Object[] parameters, PlanRequest request) {
         PlanningSettings settings = request.state().getPlanningSettings();
-        List<SqlType> types = ParameterTypes.inferTypes(
-                parameters, Collections.nCopies(parameters.length, SqlType.NULL), settings.collation());
+        List<SqlType> types = ParameterTypes.inferTypes(parameters, _ -> SqlType.NULL, settings.collation());
         return createUncachedPlan(() -> syntax, NESTED_TOKEN_COUNT, settings, types, request);
     }
 

@@ -5,20 +5,24 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SqlMode;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypedValue;
 import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A prepared statement of one session. It keeps the default database and SQL mode under which it was prepared, and is
- * planned once per combination of parameter types.
+ * A prepared statement of one session. It keeps the default database, the collation of its literals and, except for
+ * strictness, the SQL mode under which it was prepared. It is planned once without values, which derives the types of
+ * its placeholders, and then once per combination of the converted values' types.
  */
 public final class PreparedStatement implements AutoCloseable {
     /** The text of a statement and the context in which it was prepared. */
@@ -30,8 +34,13 @@ public final class PreparedStatement implements AutoCloseable {
     private final String sql;
     private final RequestText text;
     private final Runnable closeListener;
+    private final PlanningSettings settings;
+
+    /** With {@link #derivedTypes} and {@link #latestSessionSettings}, what {@link #latestPlan} was planned for. */
     private List<SqlType> parameterTypes;
-    private PlanningSettings settings;
+
+    private List<DerivedType> derivedTypes = List.of();
+    private @Nullable PlanningSettings latestSessionSettings;
 
     /** Weak, because a plan can be a hundred times the size of its text. The cache decides which plans stay. */
     private WeakReference<Plan> latestPlan = NO_PLAN;
@@ -45,7 +54,7 @@ public final class PreparedStatement implements AutoCloseable {
         sql = StatementShape.stripOuterComments(commentedSql, settings.parserOptions());
         text = RequestText.ofDecoded(sql);
         parameterTypes = Collections.nCopies(cache.countParameters(sql, settings.parserOptions()), SqlType.NULL);
-        initialPlan = cache.getPreparedPlan(new PlanCache.Key(sql, settings, parameterTypes), request);
+        initialPlan = getUntypedPlan(settings, cache, request);
         AccessControl.checkPrivileges(request.account(), initialPlan.requiredPrivileges());
     }
 
@@ -102,32 +111,99 @@ public final class PreparedStatement implements AutoCloseable {
         initialPlan = null;
     }
 
+    /** Binds values whose strings the client has sent in {@code character_set_client}. */
     public StatementSource bindParameters(@Nullable Object[] parameters) {
-        return new StatementSource() {
-            @Override
-            public @Nullable Object[] getParameters() {
-                return parameters;
-            }
+        return new Execution(parameters, null);
+    }
 
-            @Override
-            public Plan getPlan(PlanCache cache, PlanRequest request) {
-                TemporarySchema temporarySchema =
-                        request.state().getTemporaryTables().getSchema();
-                Plan plan = latestPlan.get();
-                if (plan == null
-                        || !temporarySchema.equals(settings.temporarySchema())
-                        || !plan.isReusable(request.catalog(), request.nowNanos())
-                        || !ParameterTypes.canHold(parameterTypes, parameters)) {
-                    List<SqlType> types = ParameterTypes.inferTypes(parameters, parameterTypes, settings.collation());
-                    PlanningSettings newSettings = settings.withTemporarySchema(temporarySchema);
-                    plan = cache.getPreparedPlan(new PlanCache.Key(sql, newSettings, types), request);
-                    latestPlan = new WeakReference<>(plan);
-                    settings = newSettings;
-                    parameterTypes = types;
+    public StatementSource bindVariables(List<TypedValue> variables) {
+        return new Execution(variables.stream().map(TypedValue::getSignedValue).toArray(), variables);
+    }
+
+    private Plan getUntypedPlan(PlanningSettings planningSettings, PlanCache cache, PlanRequest request) {
+        return cache.getPreparedPlan(
+                new PlanCache.Key(sql, planningSettings, Collections.nCopies(getParameterCount(), SqlType.NULL)),
+                request);
+    }
+
+    /** Collations of one character set would conflict between a parameter and a literal, so the literals' is kept. */
+    private Collation getParameterCollation(PlanningSettings current) {
+        return current.collation().getCharacterSet() == settings.collation().getCharacterSet()
+                ? settings.collation()
+                : current.collation();
+    }
+
+    private final class Execution implements StatementSource {
+        private final @Nullable Object[] parameters;
+        private final @Nullable List<TypedValue> variables;
+        private @Nullable Object[] convertedParameters;
+
+        Execution(@Nullable Object[] parameters, @Nullable List<TypedValue> variables) {
+            this.parameters = parameters;
+            this.variables = variables;
+            convertedParameters = parameters;
+        }
+
+        @Override
+        public @Nullable Object[] getParameters() {
+            return parameters;
+        }
+
+        @Override
+        public @Nullable Object[] getConvertedParameters() {
+            return convertedParameters;
+        }
+
+        @Override
+        public Plan getPlan(PlanCache cache, PlanRequest request) {
+            PlanningSettings current = request.state().getPlanningSettings();
+            Plan plan = latestPlan.get();
+            if (plan != null
+                    && current.equals(latestSessionSettings)
+                    && plan.isReusable(request.catalog(), request.nowNanos())) {
+                convertParameters(derivedTypes, request);
+                if (ParameterTypes.canHold(parameterTypes, convertedParameters, derivedTypes)) {
+                    return plan;
                 }
-                return plan;
             }
-        };
+            PlanningSettings planningSettings = PlanningSettings.of(
+                    settings.database(),
+                    settings.sqlMode().withStrictnessOf(current.sqlMode()),
+                    settings.collation(),
+                    current.temporarySchema());
+            List<DerivedType> newDerivedTypes = parameters.length == 0
+                    ? List.of()
+                    : getUntypedPlan(planningSettings, cache, request).derivedTypes();
+            convertParameters(newDerivedTypes, request);
+            List<SqlType> previousTypes = current.equals(latestSessionSettings)
+                    ? parameterTypes
+                    : Collections.nCopies(parameters.length, SqlType.NULL);
+            List<SqlType> types = ParameterTypes.inferTypes(
+                    convertedParameters,
+                    index -> ParameterTypes.getNullType(newDerivedTypes.get(index), previousTypes.get(index)),
+                    getParameterCollation(current));
+            plan = cache.getPreparedPlan(new PlanCache.Key(sql, planningSettings, types), request);
+            latestPlan = new WeakReference<>(plan);
+            latestSessionSettings = current;
+            derivedTypes = newDerivedTypes;
+            parameterTypes = types;
+            return plan;
+        }
+
+        private void convertParameters(List<DerivedType> targets, PlanRequest request) {
+            convertedParameters = parameters.clone();
+            for (int i = 0; i < parameters.length; i++) {
+                if (parameters[i] instanceof String text) {
+                    CharacterSet characterSet = variables == null
+                            ? request.state()
+                                    .getVariables()
+                                    .getStatementSettings()
+                                    .clientCharacterSet()
+                            : variables.get(i).type().collation().getCharacterSet();
+                    convertedParameters[i] = ParameterConversions.convertString(text, characterSet, targets.get(i));
+                }
+            }
+        }
     }
 
     @Override

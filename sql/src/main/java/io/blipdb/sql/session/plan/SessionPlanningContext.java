@@ -14,6 +14,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
+import io.blipdb.sql.expression.ParameterDerivation;
 import io.blipdb.sql.metadata.SystemTables;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -36,6 +37,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final TransactionManager transactionManager;
     private final PlanningSettings settings;
     private final List<SqlType> parameterTypes;
+    private final ParameterDerivation parameterDerivation;
     private final PlanRequest request;
     private final List<Supplier<RequiredPrivilege>> requiredPrivileges = new ArrayList<>();
     private final Set<ViewPrivilege> viewPrivileges = new LinkedHashSet<>();
@@ -56,6 +58,11 @@ final class SessionPlanningContext implements PlanningContext {
         this.settings = settings;
         this.parameterTypes = parameterTypes;
         this.request = request;
+        // Parameters without any type are those of a statement that is being prepared.
+        parameterDerivation =
+                !parameterTypes.isEmpty() && parameterTypes.stream().allMatch(SqlType.NULL::equals)
+                        ? new ParameterDerivation(parameterTypes.size(), settings.collation())
+                        : ParameterDerivation.DISABLED;
     }
 
     List<RequiredPrivilege> getRequiredPrivileges() {
@@ -164,7 +171,12 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public SqlType getParameterType(int index) {
-        return parameterTypes.get(index);
+        return parameterDerivation.isEnabled() ? parameterDerivation.getType(index) : parameterTypes.get(index);
+    }
+
+    @Override
+    public ParameterDerivation getParameterDerivation() {
+        return parameterDerivation;
     }
 
     @Override

@@ -120,6 +120,7 @@ public final class StatementPlanner {
                 executable.getKind(),
                 executable.commitsFirst(),
                 new ResultDescription(executable.getResultColumns()),
+                context.getParameterDerivation().getTypes(),
                 context.getRequiredPrivileges(),
                 context.getViewPrivileges(),
                 context.getDescriptorKeys(),

@@ -59,6 +59,12 @@ public record SqlMode(ImmutableSet<String> flags) {
         return contains("STRICT_TRANS_TABLES") || contains("STRICT_ALL_TABLES");
     }
 
+    /** Returns this mode with the strictness of {@code other}. */
+    public SqlMode withStrictnessOf(SqlMode other) {
+        return new SqlMode(ImmutableSet.copyOf(
+                Sets.filter(SUPPORTED_FLAGS, flag -> (flag.startsWith("STRICT_") ? other : this).contains(flag))));
+    }
+
     @Override
     public String toString() {
         return String.join(",", flags);

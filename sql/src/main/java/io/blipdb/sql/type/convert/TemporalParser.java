@@ -47,7 +47,7 @@ public final class TemporalParser {
         return new TemporalParser(text).readDateTime();
     }
 
-    static @Nullable IrregularDate parseIrregularDate(String text) {
+    public static @Nullable IrregularDate parseIrregularDate(String text) {
         TemporalParser parser = new TemporalParser(text);
         return parser.readDateTime() == null ? parser.irregularDate : null;
     }

@@ -1,0 +1,8 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.type.SqlType;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A parameter value whose conversion to {@code type} needs the executing statement, for its warnings or settings. */
+public record DeferredValue(SqlType type, Function<EvaluationContext, @Nullable Object> conversion) {}

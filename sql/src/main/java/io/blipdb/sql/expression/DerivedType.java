@@ -1,0 +1,23 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.type.SqlType;
+
+/** The type that a placeholder takes from its context in the statement, and how that context uses its value. */
+public record DerivedType(SqlType type, Usage usage) {
+    /** The type of a placeholder whose context implies none. */
+    public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND);
+
+    /** Determines which values are converted to the derived type before the statement sees them. */
+    public enum Usage {
+        /** The whole value of an assignment, which the column converts. */
+        ASSIGNED,
+        /** A whole select item of INSERT ... SELECT, which the column converts but expressions can also read. */
+        SELECTED,
+        /** A whole operand of a comparison. */
+        COMPARED,
+        /** An operand that contributes to the type of its expression. */
+        OPERAND,
+        /** A number of rows, as in LIMIT. */
+        ROW_COUNT
+    }
+}

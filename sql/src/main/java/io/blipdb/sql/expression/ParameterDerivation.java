@@ -1,0 +1,223 @@
+package io.blipdb.sql.expression;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
+import io.blipdb.sql.expression.DerivedType.Usage;
+import io.blipdb.sql.parser.tree.DataType;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.parser.tree.IntervalUnit;
+import io.blipdb.sql.parser.tree.UnaryOperator;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Derives the types of placeholders while a statement is bound without their values. Like MySQL, it gives a placeholder
+ * the type of the operands beside it. If those are placeholders too, all take the type that the enclosing context has.
+ */
+public final class ParameterDerivation {
+    /** Derives nothing, for a statement whose parameters have the types of their values. */
+    public static final ParameterDerivation DISABLED = new ParameterDerivation(0, Collation.DEFAULT);
+
+    private static final int STRING_LENGTH = 16_383;
+
+    private final DerivedType[] types;
+    private final Collation collation;
+
+    /** Operands are bound once more for their types, which would take exponential time if it were repeated. */
+    private final Set<ExpressionNode> visitedNodes = Sets.newIdentityHashSet();
+
+    public ParameterDerivation(int parameterCount, Collation collation) {
+        this.collation = collation;
+        types = new DerivedType[parameterCount];
+        Arrays.fill(types, DerivedType.NONE);
+    }
+
+    public boolean isEnabled() {
+        return types.length > 0;
+    }
+
+    public SqlType getType(int index) {
+        return types[index].type();
+    }
+
+    public List<DerivedType> getTypes() {
+        return List.of(types);
+    }
+
+    /** Derives the types of the placeholders on which the type of {@code node} depends, unless it has a type already. */
+    public void deriveFromContext(ExpressionNode node, SqlType contextType, Usage usage) {
+        if (isEnabled() && contextType.kind() != TypeKind.NULL && isUntyped(node)) {
+            propagateType(node, contextType, usage);
+        }
+    }
+
+    /** Derives the types of the placeholders among the operands of {@code node}, before these are bound. */
+    public void deriveOperands(ExpressionNode node, Function<ExpressionNode, SqlType> typeResolver) {
+        if (!isEnabled() || !visitedNodes.add(node)) {
+            return;
+        }
+        switch (node) {
+            case ExpressionNode.Comparison _, ExpressionNode.Between _, ExpressionNode.InList _ ->
+                deriveCompared(ExpressionNodes.getChildren(node), typeResolver);
+            case ExpressionNode.Case selection
+            when selection.operand() != null ->
+                deriveCompared(
+                        Stream.concat(
+                                        Stream.ofNullable(selection.operand()),
+                                        selection.branches().stream().map(ExpressionNode.When::condition))
+                                .toList(),
+                        typeResolver);
+            case ExpressionNode.Cast cast
+            when cast.type().name() == DataType.Name.BIGINT ->
+                deriveFromContext(cast.operand(), SqlType.BIGINT, Usage.OPERAND);
+            case ExpressionNode.DateArithmetic sum
+            when sum.unit() != IntervalUnit.SECOND && sum.unit().compareTo(IntervalUnit.YEAR) <= 0 ->
+                deriveFromContext(sum.amount(), SqlType.BIGINT, Usage.OPERAND);
+            case ExpressionNode.FunctionCall call -> deriveArguments(call, typeResolver);
+            default -> {}
+        }
+        List<ExpressionNode> operands = listResultOperands(node);
+        if (!isUntyped(node) && operands.stream().anyMatch(this::isUntyped)) {
+            SqlType type = getOperandType(node, unifyTypedOperands(operands, typeResolver));
+            operands.forEach(operand -> deriveFromContext(operand, type, Usage.OPERAND));
+        }
+    }
+
+    private void deriveArguments(ExpressionNode.FunctionCall call, Function<ExpressionNode, SqlType> typeResolver) {
+        List<ExpressionNode> arguments = call.arguments();
+        switch (getSignature(call)) {
+            case "nullif/2" -> deriveCompared(arguments, typeResolver);
+            case "round/1", "round/2", "truncate/2" ->
+                deriveFromContext(arguments.getFirst(), SqlType.WIDEST_DECIMAL, Usage.OPERAND);
+            case "ntile/1" -> deriveFromContext(arguments.getFirst(), SqlType.BIGINT, Usage.ROW_COUNT);
+            case "lag/2", "lag/3", "lead/2", "lead/3", "nth_value/2" ->
+                deriveFromContext(arguments.get(1), SqlType.BIGINT, Usage.ROW_COUNT);
+            default -> {}
+        }
+    }
+
+    private void deriveCompared(List<ExpressionNode> operands, Function<ExpressionNode, SqlType> typeResolver) {
+        List<List<ExpressionNode>> rows = new ArrayList<>();
+        for (ExpressionNode operand : operands) {
+            if (operand instanceof ExpressionNode.RowConstructor row) {
+                rows.add(row.values());
+            }
+        }
+        if (!rows.isEmpty()) {
+            int columnCount = rows.stream().mapToInt(List::size).min().orElseThrow();
+            for (int i = 0; i < columnCount; i++) {
+                int columnIndex = i;
+                deriveCompared(rows.stream().map(row -> row.get(columnIndex)).toList(), typeResolver);
+            }
+        } else if (operands.stream().anyMatch(this::isUntyped)) {
+            SqlType type = unifyTypedOperands(operands, typeResolver);
+            operands.forEach(operand -> deriveFromContext(operand, type, Usage.COMPARED));
+        }
+    }
+
+    private SqlType unifyTypedOperands(List<ExpressionNode> operands, Function<ExpressionNode, SqlType> typeResolver) {
+        return operands.stream()
+                .filter(operand -> !isUntyped(operand))
+                .map(typeResolver)
+                .reduce(SqlType.NULL, CommonTypes::unify);
+    }
+
+    private void propagateType(ExpressionNode node, SqlType type, Usage usage) {
+        if (node instanceof ExpressionNode.Parameter parameter) {
+            types[parameter.index()] = new DerivedType(widenType(type), usage);
+        }
+        for (ExpressionNode operand : listResultOperands(node)) {
+            propagateType(operand, getOperandType(node, type), Usage.OPERAND);
+        }
+    }
+
+    /** Returns whether the type of {@code node} depends only on placeholders that have no type yet. */
+    private boolean isUntyped(ExpressionNode node) {
+        if (node instanceof ExpressionNode.Parameter(int index, boolean isPlaceholder)) {
+            return isPlaceholder && getType(index).kind() == TypeKind.NULL;
+        }
+        boolean hasPlaceholder = false;
+        for (ExpressionNode operand : listResultOperands(node)) {
+            if (!operand.equals(ExpressionNode.Literal.NULL)) {
+                if (!isUntyped(operand)) {
+                    return false;
+                }
+                hasPlaceholder = true;
+            }
+        }
+        return hasPlaceholder;
+    }
+
+    /** Returns the operands from whose types the type of {@code node} follows. */
+    private static List<ExpressionNode> listResultOperands(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.Arithmetic arithmetic -> List.of(arithmetic.left(), arithmetic.right());
+            case ExpressionNode.Unary unary when unary.operator() == UnaryOperator.NEGATE -> List.of(unary.operand());
+            case ExpressionNode.Case selection ->
+                Stream.concat(
+                                selection.branches().stream().map(ExpressionNode.When::result),
+                                Stream.ofNullable(selection.otherwise()))
+                        .toList();
+            case ExpressionNode.FunctionCall call when isNumericOperation(call) -> call.arguments();
+            case ExpressionNode.FunctionCall call ->
+                switch (Ascii.toLowerCase(call.name())) {
+                    case "coalesce", "ifnull", "greatest", "least" -> call.arguments();
+                    case "if" -> call.arguments().stream().skip(1).toList();
+                    case "lag", "lead" ->
+                        call.arguments().size() == 3
+                                ? List.of(
+                                        call.arguments().getFirst(),
+                                        call.arguments().getLast())
+                                : List.of();
+                    default -> List.of();
+                };
+            default -> List.of();
+        };
+    }
+
+    private static boolean isNumericOperation(ExpressionNode node) {
+        return node instanceof ExpressionNode.FunctionCall call
+                ? switch (getSignature(call)) {
+                    case "abs/1", "ceil/1", "ceiling/1", "floor/1", "mod/2" -> true;
+                    default -> false;
+                }
+                : node instanceof ExpressionNode.Arithmetic || node instanceof ExpressionNode.Unary;
+    }
+
+    /** Bitwise operators also accept binary strings. */
+    private static SqlType getOperandType(ExpressionNode node, SqlType type) {
+        boolean acceptsString = node instanceof ExpressionNode.Arithmetic arithmetic
+                && arithmetic.operator().isBitwise();
+        if (acceptsString && type.isString()) {
+            return SqlType.NULL;
+        }
+        return isNumericOperation(node) && type.kind() != TypeKind.NULL ? Coercions.getNumericType(type) : type;
+    }
+
+    private static String getSignature(ExpressionNode.FunctionCall call) {
+        return Ascii.toLowerCase(call.name()) + "/" + call.arguments().size();
+    }
+
+    private SqlType widenType(SqlType type) {
+        return switch (type.family()) {
+            case INTEGER -> type.isInteger() ? SqlType.ofInteger(TypeKind.BIGINT, type.unsigned()) : type;
+            case DECIMAL -> SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, type.scale());
+            case DOUBLE -> SqlType.DOUBLE;
+            case STRING ->
+                SqlType.ofVarchar(
+                        STRING_LENGTH, collation == Collation.BINARY ? Collation.UTF8MB4_0900_BIN : collation);
+            case BINARY -> SqlType.ofVarbinary(STRING_LENGTH);
+            case TIME, DATETIME, TIMESTAMP -> SqlType.of(type.kind(), 0, SqlType.MAX_TEMPORAL_SCALE);
+            case NULL, DATE, JSON -> type;
+        };
+    }
+}

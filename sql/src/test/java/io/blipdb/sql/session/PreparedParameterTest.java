@@ -1,0 +1,121 @@
+package io.blipdb.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The expected values are those of MySQL 8.4, apart from trailing zeros. */
+class PreparedParameterTest {
+    private static final String SERIAL = "1234567890123456789";
+
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection connection = database.connect();
+
+    @BeforeEach
+    void createTable() {
+        connection.execute("CREATE TABLE item (id INT PRIMARY KEY, serial_number BIGINT, price DECIMAL(12, 2),"
+                + " weight DOUBLE, sold DATETIME, detail JSON, code VARCHAR(5), body BLOB)");
+        connection.execute(
+                "INSERT INTO item VALUES (1, " + SERIAL + ", 1.15, 10, '2024-11-05 10:00:00', '[1]', '', '')");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT serial_number + ? FROM item | 1 | 1234567890123456790
+            SELECT serial_number + ? FROM item | 1x | 1234567890123456790
+            SELECT serial_number + ? FROM item | 0.5 | 1234567890123456789.5
+            SELECT serial_number + -ABS(?) FROM item | 1 | 1234567890123456788
+            SELECT serial_number + ? AS total FROM item GROUP BY total | 1 | 1234567890123456790
+            SELECT price * ? FROM item | 1.5 | 1.725
+            SELECT GREATEST(weight, ?) FROM item | 9 | 10
+            SELECT GREATEST(sold, ?) = sold FROM item | 2024-3-6 | 1
+            SELECT detail = COALESCE(?, detail) FROM item | [1] | 1
+            SELECT serial_number = COALESCE(?, serial_number) FROM item | 1234567890123456790 | 0
+            SELECT (id, serial_number + 0) IN ((1, ?), (2, 0)) FROM item | 1234567890123456790 | 0
+            SELECT ? IN (SELECT serial_number + 0 FROM item) | 1234567890123456790 | 0
+            SELECT COUNT(*) FROM item WHERE sold > ? | x | 0
+            SELECT id FROM item LIMIT ? | 1 | 1
+            SELECT NTILE(?) OVER () FROM item | 1 | 1
+            SELECT COUNT(*) OVER (ROWS ? PRECEDING) FROM item | 1 | 1
+            """)
+    void stringTakesTheTypeOfItsContext(String sql, String parameter, String expected) {
+        assertThat(connection.executePrepared(sql, parameter).rows()).containsExactly(List.of(expected));
+
+        connection.execute("PREPARE named FROM '" + sql + "'; SET @parameter = '" + parameter + "'");
+        assertThat(connection.queryRow("EXECUTE named USING @parameter")).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1x", ""})
+    void stringThatIsNoNumberFailsAStrictWrite(String parameter) {
+        assertThatThrownBy(() ->
+                        connection.executePrepared("UPDATE item SET serial_number = serial_number + ?", parameter))
+                .hasMessageContaining("Truncated incorrect");
+        assertThat(connection.queryRow("SELECT serial_number FROM item")).isEqualTo(SERIAL);
+    }
+
+    @Test
+    void nullHasItsDerivedTypeWhateverAnEarlierExecutionSent() {
+        PreparedStatement update =
+                connection.prepare("UPDATE item SET serial_number = COALESCE(?, serial_number) WHERE id = ?");
+        connection.executePrepared(update, 7.0, 2L);
+        connection.executePrepared(update, null, 1L);
+        assertThat(connection.queryRow("SELECT serial_number FROM item")).isEqualTo(SERIAL);
+
+        PreparedStatement query = connection.prepare("SELECT ?");
+        var initialColumns = connection.executePrepared(query, (Object) null).columns();
+        connection.executePrepared(query, 7.0);
+        assertThat(connection.executePrepared(query, (Object) null).columns()).isEqualTo(initialColumns);
+    }
+
+    @Test
+    void derivedTypeFollowsASchemaChange() {
+        PreparedStatement query = connection.prepare("SELECT GREATEST(serial_number, ?) FROM item");
+        assertThat(connection.executePrepared(query, "9").rows()).containsExactly(List.of(SERIAL));
+        connection.execute("ALTER TABLE item MODIFY serial_number VARCHAR(30)");
+        assertThat(connection.executePrepared(query, "9").rows()).containsExactly(List.of("9"));
+    }
+
+    @Test
+    void executionHasTheCurrentStrictness() {
+        connection.execute("SET sql_mode = 'ANSI_QUOTES'");
+        PreparedStatement update = connection.prepare("UPDATE item SET \"code\" = ?");
+        connection.execute("SET sql_mode = DEFAULT");
+        assertThatThrownBy(() -> connection.executePrepared(update, "abcdefgh")).hasMessageContaining("Data too long");
+        connection.execute("SET sql_mode = ''");
+        connection.executePrepared(update, "abcdefgh");
+        assertThat(connection.queryRow("SELECT code FROM item")).isEqualTo("abcde");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SET NAMES utf8mb4, 😀, F09F9880",
+        "SET NAMES utf8mb3, 😀, F09F9880",
+        "SET NAMES ascii, é, C3A9",
+        "SET CHARACTER SET latin1, é, E9"
+    })
+    void binaryColumnGetsTheClientsBytes(String setting, String parameter, String expectedHex) {
+        connection.execute("SET NAMES latin1");
+        PreparedStatement update = connection.prepare("UPDATE item SET body = ?");
+        connection.execute(setting);
+        connection.executePrepared(update, parameter);
+        connection.executePrepared("INSERT INTO item (id, body) SELECT 2, ?", parameter);
+
+        assertThat(connection
+                        .executePrepared("SELECT HEX(body) FROM item WHERE body = ?", parameter)
+                        .rows())
+                .containsExactly(List.of(expectedHex), List.of(expectedHex));
+    }
+}
