@@ -439,11 +439,30 @@ final class TransactionLocks {
 
         private CompletableFuture<@Nullable Void> acquireLocks(
                 List<Access> locks, List<Access> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
+            if (!locks.isEmpty()
+                    && settings.getStatementKind() == StatementKind.BACKGROUND
+                    && settings.getLockWaitTimeoutNanos() == 0) {
+                return acquireWithoutQueueing(locks, nextStep);
+            }
             CompletableFuture<@Nullable Void> wait = locks.isEmpty()
                     ? null
                     : manager.acquireLocks(owner, locks, keys, purpose, settings.getLockWaitTimeoutNanos());
             hasBarrier |= wait != null && manager.isReplicated();
             return continueAfter(wait == null ? null : snapshot.recordBarrier(wait), nextStep);
+        }
+
+        /** A request that queues holds its earlier locks until its timeout is known, and a client could close a cycle. */
+        private CompletableFuture<@Nullable Void> acquireWithoutQueueing(
+                List<Access> locks, TransactionSnapshot.Step nextStep) {
+            hasBarrier |= manager.isReplicated();
+            return continueAfter(
+                    snapshot.recordBarrier(manager.requestAvailableLocks(owner, locks, locks.size(), Long.MAX_VALUE)),
+                    () -> {
+                        if (!manager.listDenied(owner, locks, locks.size()).isEmpty()) {
+                            throw new TransactionException(Reason.LOCK_NOT_AVAILABLE, "A row of the batch is locked");
+                        }
+                        return nextStep.runStep();
+                    });
         }
 
         /** During its execution a statement waits like any other, without a thread, for as long as it can restart. */

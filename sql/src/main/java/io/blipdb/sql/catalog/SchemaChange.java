@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param keepsZeroIds whether that session had NO_AUTO_VALUE_ON_ZERO; null in the records of earlier releases
  * @param migrationId identifies the changes of one collation migration, which end together; null for ALTER TABLE
  * @param loggedStatement what the binary log gets when the change is published; null while that is off
+ * @param clusterId the cluster in which a client asked for the change; null for a migration, and in the records of
+ *     earlier releases
  */
 public record SchemaChange(
         int id,
@@ -24,7 +26,8 @@ public record SchemaChange(
         List<String> validatedForeignKeys,
         @Nullable Boolean keepsZeroIds,
         @Nullable Integer migrationId,
-        @Nullable LoggedStatement loggedStatement) {
+        @Nullable LoggedStatement loggedStatement,
+        @Nullable Long clusterId) {
     public boolean isMigration() {
         return migrationId != null;
     }

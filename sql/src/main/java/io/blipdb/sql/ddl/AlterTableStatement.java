@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.binder.table.SessionDependencies;
@@ -19,6 +20,7 @@ import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.function.string.EncryptionMode;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -58,7 +60,10 @@ final class AlterTableStatement {
     private static void finishChange(
             SchemaStatement.AlterTable statement, QualifiedName name, SchemaChange change, DefinitionContext context) {
         Runnable completion = () -> SchemaChanges.finishChange(
-                context.transactions(), change.id(), context.loadProbe(), () -> context.sleep(Duration.ZERO));
+                context.transactions(),
+                change.id(),
+                context.loadProbe(),
+                () -> checkInterruption(context.session().getSession()));
         for (AlterAction action : statement.actions()) {
             if (action instanceof AlterAction.RequireLock(boolean exclusive)) {
                 context.session().runWithTableLock(name, exclusive, completion);
@@ -66,6 +71,15 @@ final class AlterTableStatement {
             }
         }
         completion.run();
+    }
+
+    /** Only KILL cancels a change. One whose connection has closed is continued like that of a failed node. */
+    private static void checkInterruption(SessionAccess session) {
+        if (!session.sleep(Duration.ZERO)) {
+            throw session.isStatementAbandoned()
+                    ? new TransactionException(TransactionException.Reason.OUTCOME_UNKNOWN, "The connection has closed")
+                    : new SqlException(ErrorCode.QUERY_INTERRUPTED);
+        }
     }
 
     private static SchemaChange createChange(
@@ -109,7 +123,8 @@ final class AlterTableStatement {
                 validatedKeys,
                 session.hasSqlMode(RowConverter.KEEP_ZERO_MODE),
                 null,
-                editor.findLoggedStatement());
+                editor.findLoggedStatement(),
+                context.transactions().manager().getClusterId());
     }
 
     /** INSTANT demands that no row is visited, and INPLACE that no value is converted. */

@@ -43,6 +43,9 @@ public interface SessionAccess {
     /** Blocks, moving the statement to a worker first if necessary. Returns false if the statement was killed. */
     boolean sleep(Duration duration);
 
+    /** Returns whether the connection has closed during the statement, other than by or after KILL. */
+    boolean isStatementAbandoned();
+
     /** Returns false on timeout. A negative {@code timeout} is infinite. */
     boolean acquireNamedLock(String name, Duration timeout);
 

@@ -78,6 +78,7 @@ public final class Session implements AutoCloseable {
     private long transactionStartNanos = idleSinceNanos;
     private boolean isMultiStatementsAllowed;
     private boolean isClosed;
+    private volatile boolean isStatementKilled;
 
     Session(long id, SqlEngine engine, Client client) {
         this.id = id;
@@ -368,6 +369,15 @@ public final class Session implements AutoCloseable {
         account = null;
     }
 
+    /** Records that a client asked to end the current statement. Any thread may call it. */
+    void markStatementKilled() {
+        isStatementKilled = true;
+    }
+
+    boolean isStatementAbandoned() {
+        return isClosed && !isStatementKilled;
+    }
+
     /** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
         StatementExecution current = execution;
@@ -419,6 +429,9 @@ public final class Session implements AutoCloseable {
                 }
             }
             StatementExecution newExecution = new StatementExecution(this, request);
+            if (isStatementKilled) {
+                isStatementKilled = false;
+            }
             EXECUTION.lazySet(this, newExecution);
             newExecution.start();
         }

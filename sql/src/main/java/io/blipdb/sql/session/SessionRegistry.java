@@ -129,6 +129,7 @@ final class SessionRegistry {
         if (!target.getUserName().equals(request.userName()) && !request.hasSuper()) {
             return KillOutcome.DENIED;
         }
+        target.markStatementKilled();
         if (request.queryOnly()) {
             target.interruptStatement();
         } else {

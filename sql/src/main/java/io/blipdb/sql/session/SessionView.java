@@ -108,6 +108,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
+    public boolean isStatementAbandoned() {
+        return session.isStatementAbandoned();
+    }
+
+    @Override
     public boolean sleep(Duration duration) {
         // NOW() is read lazily, and must not depend on whether it stands before or after SLEEP().
         context.getStatementTime();

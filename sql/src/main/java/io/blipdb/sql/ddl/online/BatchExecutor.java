@@ -7,6 +7,7 @@ import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Progress;
+import java.time.Duration;
 
 /**
  * Backfills or validates the next rows of a schema change, and adapts a batch to conflicts.
@@ -41,6 +42,10 @@ final class BatchExecutor {
     /** Executes one batch of at most {@code maxRowCount} rows in {@code transaction}, and returns the new progress. */
     Progress executeBatch(Transaction transaction, ChangePlan plan, Progress progress, int maxRowCount) {
         rowLimit = Math.min(maxRowCount, conflictRowLimit);
+        if (rowLimit > 1) {
+            // Waiting for one row would block the writers of all others, and could deadlock them.
+            transaction.setLockWaitTimeout(Duration.ZERO);
+        }
         TargetWriter writer = plan.getWriter();
         boolean backfills = progress.phase() == Progress.Phase.BACKFILL;
         if (backfills) {

@@ -127,6 +127,7 @@ final class CollationMigration {
                     List.of(),
                     false,
                     groupId,
+                    null,
                     null);
             changingTables.add(
                     new Table(table.getDefinition().withMigrationFailure(null).withPendingChange(change)));

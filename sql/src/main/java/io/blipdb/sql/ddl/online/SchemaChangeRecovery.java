@@ -4,21 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
+import io.blipdb.sql.error.SqlException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,9 +79,32 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         }
     }
 
+    /**
+     * A restored cluster must not commit what its backup had not, so it cancels the changes that clients of another
+     * cluster asked for. An earlier release records no cluster, and its nodes continue such a change while any remains.
+     */
     private void resumeChange(int groupId, long initialBatchCount) {
-        LOGGER.info("Resuming schema change {} after batch {}", groupId, initialBatchCount);
-        executeChange(groupId, initialBatchCount);
+        SchemaChange change = findChange(groupId);
+        if (change == null) {
+            return;
+        }
+        TransactionManager manager = transactions.manager();
+        if (change.isMigration() || Objects.equals(change.clusterId(), manager.getClusterId())) {
+            LOGGER.info("Resuming schema change {} after batch {}", groupId, initialBatchCount);
+            executeChange(groupId, initialBatchCount);
+        } else if (change.clusterId() != null || manager.getClusterVersion() >= VersionRange.VERSION_4) {
+            LOGGER.warn("Cancelling schema change {}, which started before a restore, recovery or upgrade", groupId);
+            new SchemaChangeRunner(transactions, groupId, loadProbe)
+                    .cancelChange(new SqlException(ErrorCode.QUERY_INTERRUPTED));
+        }
+    }
+
+    private @Nullable SchemaChange findChange(int groupId) {
+        return transactions.cache().getLocalCatalog().getChangingTables().stream()
+                .map(table -> requireNonNull(table.getPendingChange()))
+                .filter(change -> change.getGroupId() == groupId)
+                .findFirst()
+                .orElse(null);
     }
 
     private void executeChange(int groupId, long initialBatchCount) {

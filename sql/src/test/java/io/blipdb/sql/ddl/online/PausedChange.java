@@ -25,6 +25,7 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.testing.TestDatabase;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** An ALTER TABLE that is pending, and advances only when the test says so. */
 final class PausedChange {
@@ -34,6 +35,10 @@ final class PausedChange {
     private final int changeId;
 
     PausedChange(TestDatabase database, String sql) {
+        this(database, sql, database.getTransactionManager().getClusterId());
+    }
+
+    PausedChange(TestDatabase database, String sql, @Nullable Long clusterId) {
         TransactionManager manager = database.getTransactionManager();
         transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
         batchExecutor = new BatchExecutor(manager);
@@ -54,7 +59,8 @@ final class PausedChange {
                     Lists.transform(target.getForeignKeys(), ForeignKey::name),
                     false,
                     null,
-                    null);
+                    null,
+                    clusterId);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")
                     .isTrue();

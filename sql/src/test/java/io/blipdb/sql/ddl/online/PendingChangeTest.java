@@ -7,8 +7,11 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.testing.TestConnection;
@@ -248,6 +251,86 @@ class PendingChangeTest {
 
         assertThat(client.query("SHOW INDEX FROM t")).hasSize(3);
         assertThat(abandoned.finishChange()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void changeFromTheBackupOfAnotherClusterIsCancelled(boolean recordsCluster) {
+        Long otherClusterId = recordsCluster ? database.getTransactionManager().getClusterId() + 1 : null;
+        PausedChange restored = new PausedChange(database, "ALTER TABLE t MODIFY a CHAR(3), DROP b", otherClusterId);
+        CompletableFuture<TestResult> next = client.submit("CREATE INDEX j ON t (a)");
+
+        try (var _ = new SchemaChangeRecovery(restored.transactions, restored.loadProbe, Duration.ofMillis(100))) {
+            assertThat(TestConnection.getErrorNumber(next)).isZero();
+        }
+
+        assertThat(client.query("SELECT * FROM t ORDER BY id")).containsExactly("1|1|0", "2|2|0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD UNIQUE (a)", "MODIFY a DECIMAL(9)"})
+    void batchThatMeetsALockedRowDoesNotHoldTheOthers(String action) {
+        client.execute("INSERT INTO t VALUES (3, 3, 0)");
+        PausedChange change = new PausedChange(database, "ALTER TABLE t " + action);
+        client.execute("BEGIN; UPDATE t SET a = -3 WHERE id = 3");
+
+        CompletableFuture<Integer> outcome =
+                CompletableFuture.supplyAsync(change::finishChange, Thread::startVirtualThread);
+        awaitRowCount("SELECT 1 FROM performance_schema.blipdb_schema_changes WHERE rows_completed = 2", 1);
+        database.connect().execute("UPDATE t SET a = -1 WHERE id = 1");
+        client.execute("UPDATE t SET a = -2 WHERE id = 2; COMMIT");
+
+        assertThat(outcome.join()).isZero();
+        assertThat(client.query("SELECT a FROM t WHERE a < 0 ORDER BY a")).containsExactly("-3", "-2", "-1");
+    }
+
+    @Test
+    void changeOutlivesItsConnection() {
+        startLongChange().close();
+
+        var transactions = new CatalogTransactions(
+                database.getTransactionManager(),
+                new CatalogCache(database.getTransactionManager(), Credential.NO_PASSWORD));
+        try (var _ = new SchemaChangeRecovery(transactions, new FakeLoadProbe(), Duration.ofMillis(100))) {
+            awaitRowCount("SELECT 1 FROM performance_schema.blipdb_schema_changes", 0);
+        }
+
+        assertThat(client.queryRow("SHOW CREATE TABLE t")).contains("decimal");
+    }
+
+    @Test
+    void killOfItsConnectionEndsAChange() {
+        startLongChange();
+
+        for (String id : client.query("SELECT id FROM information_schema.processlist WHERE info LIKE 'ALTER%'")) {
+            client.getErrorNumber("KILL " + id);
+        }
+
+        // No other runner exists, so an abandoned change would stay.
+        awaitRowCount("SELECT 1 FROM performance_schema.blipdb_schema_changes", 0);
+    }
+
+    /** Returns the connection of a change of many batches, once that is pending or complete. */
+    private TestConnection startLongChange() {
+        for (int bit = 1; bit <= 15; bit++) {
+            client.execute("INSERT INTO t SELECT id + " + (1 << bit) + ", a, b FROM t");
+        }
+        TestConnection connection = database.connect();
+        CompletableFuture<TestResult> _ = connection.submit("ALTER TABLE t MODIFY a DECIMAL(9)");
+        awaitRowCount(
+                "SELECT 1 FROM performance_schema.blipdb_schema_changes"
+                        + " UNION SELECT 1 FROM information_schema.columns WHERE table_name = 't' AND data_type = 'decimal'",
+                1);
+        return connection;
+    }
+
+    private void awaitRowCount(String query, int expectedCount) {
+        try (TestConnection observer = database.connect()) {
+            for (int attempt = 0; observer.query(query).size() != expectedCount; attempt++) {
+                assertThat(attempt).as("attempts of %s", query).isLessThan(6000);
+                observer.execute("DO SLEEP(0.01)");
+            }
+        }
     }
 
     @Test
