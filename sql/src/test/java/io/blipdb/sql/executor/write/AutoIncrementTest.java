@@ -165,6 +165,16 @@ class AutoIncrementTest {
         assertThat(nodes.getFirst().query("SELECT n FROM t WHERE id > 40")).containsExactly("1", "2");
     }
 
+    @Test
+    void idsAfterTheUpgradeAreAboveAllThatWereCommittedBeforeIt() {
+        hasReachedVersion3 = false;
+        insertRows(nodes.getFirst(), 40);
+        long highestId = insertRows(nodes.getLast(), 100) + 99;
+        hasReachedVersion3 = true;
+
+        assertThat(insertRows(nodes.getFirst(), 1)).isGreaterThan(highestId);
+    }
+
     private void shareTable() {
         for (int index = 0; index < 60; index++) {
             insertRows(nodes.get(index % MEMBER_COUNT), 1);

@@ -46,8 +46,13 @@ public final class StoredCounter implements SequenceSource {
 
     /** Before cluster version 3 values are unique, but not ordered across nodes. */
     @Override
+    public boolean recordsHighestValue() {
+        return manager.hasReachedVersion3();
+    }
+
+    @Override
     public void raiseHighestValue(Transaction transaction, long value) {
-        if (manager.hasReachedVersion3()) {
+        if (recordsHighestValue()) {
             transaction.raiseMaximum(highestValueKey, value);
         }
     }
