@@ -1,5 +1,9 @@
 package io.blipdb.testkit.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.GroupStatus;
@@ -61,6 +65,23 @@ class SimulatedOperationsTest {
             test.simulation.awaitCommits();
             test.cluster.getNode(0).losePower();
             test.verifyRecovery();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "intermediate_voters_stop_commits", message = "Progress")
+    void majorityOfBothTheOldAndTheNewMembersCommitsDuringAChange() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            members.addAll(List.of(test.cluster.addNode(1), test.cluster.addNode(1)));
+            test.cluster.startNode(test.cluster.getNode(3));
+            test.cluster.changeMembers(test.getSequencer(), members);
+            test.runForMillis(3000);
+
+            test.getNodes(2, 3).forEach(SimulatedNode::kill);
+            test.cluster.startNode(test.cluster.getNode(4));
+
+            assertThatCode(test.simulation::awaitCommits).doesNotThrowAnyException();
         }
     }
 

@@ -1,0 +1,10 @@
+# Commits wait although most old and most new members run
+
+**Found by** the [simulator](simulator.md). Still open. Two members are added to three, and only the first starts and gets its vote. Then it and an old member stop, and the second newcomer starts. Three of the five run, but only
+two of the four voters, and the second newcomer cannot get its vote without a commit. No data is lost, and the return of either stopped member ends the wait.
+
+**Why it stays.** Once the four voters are in force, a commit may exist on the two stopped members and one other. Going on without a quorum of them is safe only if the running members can prove that the others elected nobody,
+which needs a second quorum rule in elections, commits and barriers. The alternative, giving all newcomers their votes at once, lets one absent newcomer keep the others from voting, which was the simulator's first bug. Neither was built.
+`member add` adds one member and waits until it votes, so this takes a second addition while the first is not in force, or a newcomer that stops in the moment of its vote.
+
+**Test.** `SimulatedOperationsTest.majorityOfBothTheOldAndTheNewMembersCommitsDuringAChange` is expected to fail.
