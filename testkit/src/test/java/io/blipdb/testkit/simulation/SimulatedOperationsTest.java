@@ -1,13 +1,11 @@
 package io.blipdb.testkit.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-
-import io.blipdb.testkit.knownissue.ExpectedFailure;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.SimulatedNetwork;

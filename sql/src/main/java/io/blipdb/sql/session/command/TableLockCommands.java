@@ -34,11 +34,11 @@ final class TableLockCommands {
 
     /**
      * The dump programs ask for READ LOCAL, the form that permits concurrent inserts. It gets a snapshot instead of locks,
-     * so that a dump stops no writes. So does READ until every member honours shared locks.
+     * so that a dump stops no writes. READ takes an exclusive lock until every member honours shared ones.
      */
     static SessionCommand planLock(List<TableLock> locks, PlanningContext planning) {
         boolean hasSharedLocks = planning.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_3;
-        if (locks.stream().allMatch(lock -> !lock.write() && (lock.local() || !hasSharedLocks))) {
+        if (locks.stream().allMatch(lock -> !lock.write() && lock.local())) {
             List<TableUse> reads = locks.stream()
                     .map(lock -> new TableUse(resolveTable(lock.table(), planning), false))
                     .toList();

@@ -85,6 +85,9 @@ public final class GlobalVariables {
             if (assignment.variable() == SystemVariable.LOG_BIN && !isClusterWide) {
                 throw SqlException.unsupported("the binary log before every member is upgraded");
             }
+            if (!isClusterWide && stopsWrites(assignment)) {
+                throw SqlException.unsupported(assignment.variable().getName() + " before every member is upgraded");
+            }
             if (isClusterWide && (assignment.persists() || !NODE_VARIABLES.contains(assignment.variable()))) {
                 addTexts(assignment, texts);
             }
@@ -97,6 +100,9 @@ public final class GlobalVariables {
                     || (NODE_VARIABLES.contains(assignment.variable())
                             && !(assignment.persists() && assignment.isReset()))) {
                 assignOnNode(assignment);
+            } else if (assignment.isReset() && !assignment.persists()) {
+                // A value that was set on this node alone, during an upgrade, is not in the catalog.
+                resetOnNode(assignment.variable());
             }
         }
     }
@@ -111,7 +117,22 @@ public final class GlobalVariables {
                 _ -> Optional.empty()));
     }
 
+    private static boolean stopsWrites(Assignment assignment) {
+        SystemVariables scratch = SystemVariables.createGlobalScope();
+        scratch.setValue(assignment.variable(), assignment.value());
+        return scratch.isEnabled(SystemVariable.READ_ONLY) || scratch.isEnabled(SystemVariable.SUPER_READ_ONLY);
+    }
+
+    private synchronized void resetOnNode(SystemVariable variable) {
+        if (initialValues.containsKey(variable) && !appliedTexts.containsKey(variable.getName())) {
+            values.setValue(variable, initialValues.get(variable));
+        }
+    }
+
     private synchronized void assignOnNode(Assignment assignment) {
+        if (!NODE_VARIABLES.contains(assignment.variable())) {
+            initialValues.putIfAbsent(assignment.variable(), values.getValue(assignment.variable()));
+        }
         values.setValue(assignment.variable(), assignment.value());
     }
 

@@ -138,8 +138,8 @@ public final class AutoIncrementSequence {
         if (pendingReservation.isDone()) {
             long valueCount =
                     waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
-            var request =
-                    new Reservations.Request(getToken(), minimum, waitingClaims.size(), valueCount, chunkSize, maxValue);
+            var request = new Reservations.Request(
+                    getToken(), minimum, waitingClaims.size(), valueCount, chunkSize, maxValue);
             chunkSize = Math.round(meanValueCount);
             pendingReservation = source.reserveValues(request).whenComplete((result, _) -> endReservation(result));
         }

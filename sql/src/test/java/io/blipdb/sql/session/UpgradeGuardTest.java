@@ -1,0 +1,74 @@
+package io.blipdb.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.group.VersionRange;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Statements that stop writes, while members of release 0.1.0 remain. */
+class UpgradeGuardTest {
+    private final TestDatabase database = new TestDatabase();
+    private volatile int clusterVersion = VersionRange.VERSION_1;
+    private SqlEngine engine;
+    private TestConnection client;
+    private TestConnection otherClient;
+
+    @BeforeEach
+    void startEngine(@TempDir Path directory) {
+        // A second engine of the same member would release this one's locks as those of an earlier process.
+        database.getEngine().close();
+        engine = new SqlEngine(
+                database.overrideManager(Map.of(
+                        "getClusterVersion", () -> clusterVersion,
+                        "hasReachedVersion3", () -> clusterVersion >= VersionRange.VERSION_3)),
+                new SqlEngineOptions("upgraded", "", 2, Duration.ofMinutes(1), directory),
+                Map::of);
+        client = new TestConnection(engine);
+        otherClient = new TestConnection(engine);
+        client.logIn("root", "", "test");
+        otherClient.logIn("root", "", "test");
+    }
+
+    @AfterEach
+    void stopEngine() {
+        client.close();
+        otherClient.close();
+        engine.close();
+        database.close();
+    }
+
+    @Test
+    void readLockStopsWrites() {
+        client.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        client.execute("LOCK TABLES t READ");
+        otherClient.execute("SET lock_wait_timeout = 1");
+
+        assertThat(otherClient.getErrorNumber("INSERT INTO t VALUES (1)")).isEqualTo(1205);
+    }
+
+    @Test
+    void readOnlyIsRefusedBecauseItWouldHoldOnOneNodeOnly() {
+        assertThat(client.getErrorNumber("SET GLOBAL read_only = ON")).isEqualTo(1235);
+        assertThat(client.getErrorNumber("SET GLOBAL super_read_only = ON")).isEqualTo(1235);
+        client.execute("SET GLOBAL read_only = OFF");
+    }
+
+    @Test
+    void valueThatWasSetOnOneNodeCanBeResetAfterTheUpgrade() {
+        var expectedValue = client.query("SELECT @@global.wait_timeout");
+        client.execute("SET GLOBAL wait_timeout = 1234");
+        clusterVersion = VersionRange.VERSION_3;
+
+        client.execute("SET GLOBAL wait_timeout = DEFAULT");
+
+        assertThat(client.query("SELECT @@global.wait_timeout")).isEqualTo(expectedValue);
+    }
+}
