@@ -16,6 +16,7 @@ import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.SimulationContext;
 import io.blipdb.testkit.simulation.cluster.ThreadSafeBroadcasts;
+import io.blipdb.testkit.simulation.cluster.Variant;
 import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedEventLoop;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Three simulated nodes with the SQL layer on top, on the thread that creates them. Schema changes and id
@@ -53,11 +55,15 @@ final class SqlCluster implements AutoCloseable {
     private final List<SimulatedConnection> connections = new ArrayList<>();
 
     SqlCluster(long seed) {
+        this(seed, UnaryOperator.identity());
+    }
+
+    SqlCluster(long seed, UnaryOperator<Variant> variantDecorator) {
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(new SimulationContext(
                 scheduler,
                 createProfile(),
-                new ThreadSafeBroadcasts(scheduler),
+                variantDecorator.apply(new ThreadSafeBroadcasts(scheduler)),
                 new Trace(scheduler, null),
                 new RowDeltaEvaluator()));
         cluster.getNodes().forEach(cluster::startNode);
@@ -104,6 +110,16 @@ final class SqlCluster implements AutoCloseable {
         Response response = awaitResult(connection.submitStatement(sql));
         checkState(response.errorNumber() == 0, "%s: %s", sql, response);
         return response;
+    }
+
+    /** Executes statements that a semicolon and whitespace separate. All must succeed. Returns the last response. */
+    @CanIgnoreReturnValue
+    Response executeScript(SimulatedConnection connection, String script) {
+        List<Response> responses = new ArrayList<>();
+        for (String sql : script.split(";\\s+", -1)) {
+            responses.add(executeStatement(connection, sql));
+        }
+        return responses.getLast();
     }
 
     <T> T awaitResult(CompletableFuture<T> future) {

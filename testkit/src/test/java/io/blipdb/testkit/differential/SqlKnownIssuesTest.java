@@ -1,0 +1,128 @@
+package io.blipdb.testkit.differential;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Statement;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open bugs in which one node answers otherwise than a real MySQL 8.4. */
+@Timeout(300)
+class SqlKnownIssuesTest {
+    /** The ids 0 to 999, in ten events. */
+    private static final String ENTRIES = """
+            CREATE TABLE entry (id INT PRIMARY KEY, event_id INT, KEY (event_id));
+            INSERT INTO entry WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < 999)
+                SELECT id, id % 10 FROM ids;
+            CREATE TABLE event (id INT PRIMARY KEY);
+            INSERT INTO event SELECT DISTINCT event_id FROM entry;
+            """;
+
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT seat FROM item_view WHERE kind = 'valid'",
+                "SELECT COUNT(*) FROM item_view",
+                "SELECT free FROM (SELECT *, capacity - sold AS free FROM item) d WHERE capacity >= sold"
+            })
+    @ExpectedFailure(issue = "view_computes_filtered_rows", message = "MySQL: \\[\\d], BlipDB: error (3141|1690)")
+    void viewComputesOnlyTheRowsAndColumnsThatAreRead(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE item (kind VARCHAR(10), body TEXT, capacity INT UNSIGNED, sold INT UNSIGNED);
+                CREATE VIEW item_view AS SELECT kind, body->>'$.seat' AS seat FROM item;
+                INSERT INTO item VALUES ('valid', '{"seat": 7}', 10, 5), ('other', 'plain text', 0, 2);
+                """ + query);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "found_rows_ignores_select_limit", message = "MySQL: \\[1000], BlipDB: \\[20]")
+    void foundRowsCountsBeyondTheSelectLimit() throws Exception {
+        servers.assertSameResult(
+                ENTRIES + "SET sql_select_limit = 20; SELECT SQL_CALC_FOUND_ROWS id FROM entry; SELECT FOUND_ROWS()");
+    }
+
+    /** Each sample has another size with a probability of 80%, so 100 samples of the right size do not occur. */
+    @Test
+    @ExpectedFailure(issue = "correlated_sample_is_drawn_repeatedly", message = "MySQL: \\[0], BlipDB: \\[1]")
+    void correlatedRandomSampleIsDrawnOnceForEachOuterRow() throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                SELECT MAX(5 <> (SELECT COUNT(*) FROM entry WHERE event_id = outer_entry.event_id AND id IN (
+                    SELECT id FROM (
+                        SELECT id FROM entry WHERE event_id = outer_entry.event_id ORDER BY RAND() LIMIT 5) sampled)))
+                FROM entry outer_entry WHERE outer_entry.id < 100""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "disjunction_skips_its_guard", message = "MySQL: \\[1, 2], BlipDB: error 3141")
+    void operandOfADisjunctionIsEvaluatedOnlyAfterItsGuard() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE setting_kind (id INT PRIMARY KEY, kind VARCHAR(5));
+                CREATE TABLE setting (id INT PRIMARY KEY, body VARCHAR(20));
+                INSERT INTO setting_kind VALUES (1, 'json'), (2, 'text');
+                INSERT INTO setting VALUES (1, '[2]'), (2, 'abc');
+                SELECT s.id FROM setting_kind k JOIN setting s ON s.id = k.id
+                WHERE (k.kind = 'json' AND JSON_EXTRACT(s.body, '$[0]') > 1) OR (k.kind = 'text' AND s.body = 'abc')
+                ORDER BY s.id""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "upsert_subquery_misses_source_table", message = "MySQL: 2 affected, BlipDB: error 1054")
+    void subqueryOfAnUpsertReadsTheSelectedTable() throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                CREATE TABLE total (event_id INT PRIMARY KEY, entry_count INT);
+                INSERT INTO total VALUES (1, 0);
+                INSERT INTO total SELECT event.id, 0 FROM event WHERE id = 1
+                ON DUPLICATE KEY UPDATE entry_count = (SELECT COUNT(*) FROM entry WHERE entry.event_id = event.id)""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DAY(LAST_DAY('0000-02-01'))",
+                "SELECT _rowid FROM event WHERE id = 1",
+                "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
+                "CREATE VIEW twice AS SELECT id + 1, id + 1 FROM event",
+                "UPDATE IGNORE entry SET event_id = (SELECT id FROM event) WHERE id = 1",
+                "CREATE TABLE seat (code VARCHAR(5)); INSERT INTO seat VALUES ('abc'); SET sql_mode = ''; ALTER TABLE seat MODIFY code VARCHAR(2)",
+                "CREATE TABLE seat (kind ENUM('', 'box')); INSERT IGNORE INTO seat VALUES ('x'); SELECT kind + 0 FROM seat",
+                "CREATE TABLE seat (id INT PRIMARY KEY, a INT, b INT); INSERT INTO seat VALUES (1, 1, 1); UPDATE event JOIN seat USING (id) SET a = 5, b = a; SELECT b FROM seat"
+            })
+    @ExpectedFailure(issue = "listed_differences_from_mysql", message = "MySQL: .*, BlipDB: ")
+    void statementsOfTheCompatibilityPageHaveTheResultOfMySql(String script) throws Exception {
+        servers.assertSameResult(ENTRIES + script);
+    }
+
+    /** The driver allows multiple statements only while it sends a batch of more than three. */
+    @Test
+    @ExpectedFailure(
+            issue = "replay_fails_after_multi_statement_batch",
+            message = "MySQL: 0 affected, BlipDB: error 1213")
+    void transactionWithARewrittenBatchIsReplayed() throws Exception {
+        servers.assertSameResult("mysql", "rewriteBatchedStatements=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript(ENTRIES + "BEGIN; SELECT id FROM event WHERE id + 1 = 0");
+            try (Statement batch = session.connection().createStatement()) {
+                for (int id = 0; id < 5; id++) {
+                    batch.addBatch("UPDATE entry SET event_id = 9 WHERE id = " + id);
+                }
+                batch.executeBatch();
+            }
+            connector.openSession().executeScript("INSERT INTO event VALUES (10)");
+            return session.executeScript("COMMIT");
+        });
+    }
+}

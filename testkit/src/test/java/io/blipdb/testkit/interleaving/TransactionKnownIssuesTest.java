@@ -1,0 +1,184 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Open bugs of locks and schema changes between sessions on different nodes. */
+@Timeout(300)
+class TransactionKnownIssuesTest {
+    private static final int LOCK_WAIT_TIMEOUT = 1205;
+    private static final int NAMED_LOCK_DEADLOCK = 3058;
+    private static final int BOOKING_COUNT = 2000;
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection first = cluster.openConnection(0);
+    private final SimulatedConnection second = cluster.openConnection(1);
+    private final SimulatedConnection third = cluster.openConnection(2);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(first, """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.seat (id INT PRIMARY KEY, code INT, buyer INT);
+                INSERT INTO shop.seat VALUES (1, 1, 0), (2, 2, 0), (3, 3, 0)""");
+        for (SimulatedConnection connection : List.of(first, second, third)) {
+            cluster.executeScript(connection, "USE shop; SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "later_writes_do_not_exclude", message = "the second claim.*but was: 0")
+    void laterWriteOfATransactionExcludesOnOtherNodes() {
+        cluster.executeScript(
+                first, "BEGIN; UPDATE seat SET buyer = 1 WHERE id = 1; INSERT INTO seat VALUES (4, 4, 1)");
+        cluster.executeScript(second, "BEGIN; UPDATE seat SET buyer = 2 WHERE id = 2");
+
+        assertThat(tryStatement(second, "INSERT INTO seat VALUES (4, 4, 2)").errorNumber())
+                .as("the second claim")
+                .isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "read_local_blocks_no_writer", message = "the write.*but was: 0")
+    void readLocalLockBlocksWriters() {
+        cluster.executeScript(first, "LOCK TABLES seat READ LOCAL");
+
+        assertThat(tryStatement(second, "UPDATE seat SET buyer = 2").errorNumber())
+                .as("the write")
+                .isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "named_lock_deadlock_is_not_detected", message = "the errors of both.*\\[0, 0]")
+    void deadlockOfNamedLocksFailsOneWaiter() {
+        cluster.executeScript(first, "DO GET_LOCK('a', 0)");
+        cluster.executeScript(second, "DO GET_LOCK('b', 0)");
+
+        List<CompletableFuture<Response>> waits = List.of(
+                first.submitStatement("SELECT GET_LOCK('b', 3)"), second.submitStatement("SELECT GET_LOCK('a', 3)"));
+
+        assertThat(waits.stream().map(cluster::awaitResult).map(Response::errorNumber))
+                .as("the errors of both waiters")
+                .contains(NAMED_LOCK_DEADLOCK);
+    }
+
+    /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */
+    @Test
+    @ExpectedFailure(issue = "full_lock_table_hides_free_rows", message = "the free rows")
+    void skipLockedFindsFreeRowsWhileTheLockTableIsFull() {
+        cluster.executeScript(first, """
+                CREATE TABLE job (name VARBINARY(3000) PRIMARY KEY, id INT, KEY (id));
+                SET cte_max_recursion_depth = 3000;
+                INSERT INTO job WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < 2999)
+                    SELECT RPAD(id, 3000, 'x'), id FROM ids""");
+        String claim = "BEGIN; SELECT id FROM shop.job WHERE id >= %d ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED";
+        for (int firstId = 0; firstId < 2760; firstId += 920) {
+            cluster.executeScript(cluster.openConnection(0), claim.formatted(firstId, 920));
+        }
+
+        assertThat(cluster.executeScript(second, claim.formatted(2800, 200))
+                        .rows()
+                        .size())
+                .as("the free rows")
+                .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "create_table_select_is_not_atomic", message = "an empty table is visible")
+    void tableOfCreateTableSelectAppearsWithItsRows() {
+        cluster.executeScript(first, "BEGIN; SELECT * FROM seat FOR UPDATE");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 1000");
+        CompletableFuture<Response> creation =
+                second.submitStatement("CREATE TABLE report SELECT * FROM seat FOR UPDATE");
+
+        boolean isVisible = false;
+        for (int attempt = 0; attempt < 10_000 && !isVisible && !creation.isDone(); attempt++) {
+            Response response = tryStatement(third, "SELECT * FROM report");
+            isVisible = response.errorNumber() == 0 && response.rows().isEmpty();
+        }
+        cluster.executeScript(first, "COMMIT");
+        cluster.awaitResult(creation);
+
+        assertThat(isVisible).as("an empty table is visible").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "create_table_select_is_not_atomic", message = "the old table.*error 1146")
+    void failedReplacementKeepsTheOldTable() {
+        cluster.executeScript(first, "CREATE TABLE report SELECT id FROM seat");
+        assertThat(tryStatement(first, "CREATE OR REPLACE TABLE report (buyer INT PRIMARY KEY) SELECT buyer FROM seat")
+                        .errorNumber())
+                .isEqualTo(1062);
+
+        Response response = tryStatement(first, "SELECT id FROM report");
+        assertThat(response.rows()).as("the old table: %s", response).hasSize(3);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "ordered_writes_deadlock", message = "the errors of both commits.*1213")
+    void transactionsWithOneLockOrderBothCommit() {
+        cluster.executeScript(first, """
+                BEGIN;
+                SELECT * FROM seat WHERE id = 1 FOR UPDATE;
+                UPDATE seat SET buyer = 1 WHERE id = 1;
+                UPDATE seat SET buyer = 1 WHERE id = 2;
+                SELECT id FROM seat WHERE id = 3 FOR UPDATE""");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; BEGIN");
+        CompletableFuture<Response> lock = second.submitStatement("UPDATE seat SET buyer = 2 WHERE id = 2")
+                .thenCompose(_ -> second.submitStatement("SELECT id FROM seat WHERE id = 3 FOR UPDATE"));
+        cluster.runUntil(lock::isDone, Duration.ofMillis(200));
+
+        assertThat(List.of(
+                        tryStatement(first, "COMMIT").errorNumber(),
+                        cluster.awaitResult(lock).errorNumber()))
+                .as("the errors of both commits")
+                .containsOnly(0);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "found_rows_overwritten_by_restart", message = "FOUND_ROWS.*but was: .\"1\"")
+    void restartedStatementReadsTheEarlierFoundRows() {
+        cluster.executeScript(first, "BEGIN; SELECT SQL_CALC_FOUND_ROWS id FROM seat LIMIT 2");
+        cluster.executeScript(second, "UPDATE seat SET buyer = 2 WHERE id = 1");
+
+        assertThat(cluster.executeScript(first, "SELECT FOUND_ROWS(), buyer FROM seat WHERE id = 1 FOR UPDATE")
+                        .listKeys())
+                .as("FOUND_ROWS()")
+                .isEqualTo(List.of("3"));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "temporary_table_select_restart_loses_rows", message = "the copied rows.*but was: 0")
+    void temporaryTableGetsRowsThatChangedAfterTheSnapshot() {
+        createBookings();
+        cluster.executeScript(first, "BEGIN; SELECT id FROM seat");
+        cluster.executeScript(second, "UPDATE booking SET code = -1 WHERE id = 7");
+        cluster.executeScript(first, "CREATE TEMPORARY TABLE IF NOT EXISTS report SELECT * FROM booking");
+
+        assertThat(cluster.executeScript(first, "SELECT id FROM report").rows().size())
+                .as("the copied rows")
+                .isEqualTo(BOOKING_COUNT);
+    }
+
+    private void createBookings() {
+        cluster.executeScript(first, """
+                CREATE TABLE booking (id INT PRIMARY KEY, code INT);
+                SET cte_max_recursion_depth = %d;
+                INSERT INTO booking WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT %<d)
+                    SELECT id, id FROM ids""".formatted(BOOKING_COUNT));
+    }
+
+    private Response tryStatement(SimulatedConnection connection, String sql) {
+        return cluster.awaitResult(connection.submitStatement(sql));
+    }
+}

@@ -1,0 +1,88 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeScript;
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.io.Closer;
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.fault.host.LoopVolume;
+import io.blipdb.testkit.fault.host.SystemCommands;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs of nodes with little memory or disk. */
+class ResourceKnownIssuesTest {
+    private static final long SMALL_VOLUME_BYTES = 384L << 20;
+    private static final int IMAGE_BYTES = 256 << 10;
+    private static final int VISITS_PER_INSERT = 10_000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    @ExpectedFailure(issue = "grouped_count_distinct_does_not_spill", message = "the report.*memory")
+    void distinctCountOfManyGroupsSpills() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
+            LocalNode node = cluster.getNode("node1");
+            node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-Xmx300m"));
+            cluster.start();
+            try (Connection connection = Operator.openConnection(node)) {
+                executeScript(connection, """
+                        CREATE DATABASE shop;
+                        CREATE TABLE shop.visit (id INT PRIMARY KEY, day INT, visitor CHAR(32));
+                        SET cte_max_recursion_depth = 100000""");
+                for (int firstId = 0; firstId < 400_000; firstId += VISITS_PER_INSERT) {
+                    executeSql(connection, """
+                            INSERT INTO shop.visit
+                            WITH RECURSIVE ids (id) AS (SELECT %d UNION ALL SELECT id + 1 FROM ids LIMIT %d)
+                            SELECT id, id MOD 100, MD5(id) FROM ids""".formatted(firstId, VISITS_PER_INSERT));
+                }
+
+                assertThatCode(() ->
+                                executeSql(connection, "SELECT COUNT(DISTINCT visitor) FROM shop.visit GROUP BY day"))
+                        .as("the report")
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "one_full_disk_stops_all_inserts", message = "the inserts.*the disk of node1")
+    void majorityWithFreeSpaceKeepsInserting() throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        try (Closer closer = Closer.create()) {
+            LocalCluster cluster = Operator.createCluster(directory, 3);
+            closer.register(new LoopVolume(
+                    directory.resolve("node1.img"),
+                    cluster.getNode("node1").getConfig().dataDirectory(),
+                    SMALL_VOLUME_BYTES));
+            closer.register(cluster).start();
+            try (Connection connection = Operator.openConnection(cluster.getNode("node3"))) {
+                executeScript(connection, "CREATE DATABASE shop; CREATE TABLE shop.poster (image LONGBLOB)");
+
+                assertThatCode(() -> insertImages(connection)).as("the inserts").doesNotThrowAnyException();
+            }
+        }
+    }
+
+    private static void insertImages(Connection connection) throws Exception {
+        var random = new Random(1);
+        byte[] image = new byte[IMAGE_BYTES];
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO shop.poster VALUES (?)")) {
+            for (long sizeBytes = 0; sizeBytes < SMALL_VOLUME_BYTES; sizeBytes += IMAGE_BYTES) {
+                random.nextBytes(image);
+                insert.setBytes(1, image);
+                insert.execute();
+            }
+        }
+    }
+}
