@@ -105,6 +105,9 @@ public final class OnSale implements AutoCloseable {
     private int verifyNode(Target nodes, int nodeIndex) throws SQLException {
         try (Connection connection = nodes.openConnection(nodeIndex);
                 Statement statement = connection.createStatement()) {
+            // A commit whose client has given up can still arrive, and would appear in only the later reads.
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            statement.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
             NodeVerifier verifier =
                     new NodeVerifier(run, nodes.endpoints().get(nodeIndex).toString(), statement);
             for (OnSaleWorkload workload : workloads) {

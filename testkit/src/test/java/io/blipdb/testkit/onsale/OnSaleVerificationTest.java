@@ -10,20 +10,26 @@ import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.bench.load.LoadResult;
 import io.blipdb.bench.onsale.Findings;
 import io.blipdb.bench.onsale.OnSale;
+import io.blipdb.bench.onsale.OnSaleResult;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.fault.BlipDbLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +84,29 @@ class OnSaleVerificationTest {
     }
 
     @Test
+    @Timeout(300)
+    void commitBetweenTheReadsOfAVerificationIsNotReportedAsPartial() throws Exception {
+        try (OnSale onSale = loadOnSale();
+                ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection connection = target.openConnection(0);
+                Statement statement = connection.createStatement()) {
+            LoadGenerator generator = onSale.startLoad(Duration.ZERO);
+            NodeCrashTest.waitForCommits(generator);
+            LoadResult load = generator.stop();
+            statement.execute("LOCK TABLES ledger WRITE");
+            Future<OnSaleResult> verification = executor.submit(() -> onSale.verifyNodes(load));
+            while (!isReadingLedger(statement)) {
+                Thread.sleep(Duration.ofMillis(10));
+            }
+
+            assertThat(statement.executeUpdate("DELETE FROM ledger")).isPositive();
+            statement.execute("UNLOCK TABLES");
+
+            assertThat(verification.get().findingExamples()).isEmpty();
+        }
+    }
+
+    @Test
     void readThatMissesAnAcknowledgedRowIsReportedAsStale() throws Exception {
         try (OnSale onSale = loadOnSale()) {
             executeUpdate("DELETE FROM bookings");
@@ -102,6 +131,17 @@ class OnSaleVerificationTest {
     void benchCommandRefusesAMissedStartTime() {
         assertThatThrownBy(() -> runBench("--start-time=2020-01-01T00:00:00Z"))
                 .hasMessageContaining("--start-time is 2020-01-01T00:00:00Z");
+    }
+
+    private static boolean isReadingLedger(Statement statement) throws SQLException {
+        try (ResultSet rows = statement.executeQuery("SHOW FULL PROCESSLIST")) {
+            while (rows.next()) {
+                if (String.valueOf(rows.getString("Info")).contains("FROM ledger")) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private int runBench(String option) throws Exception {
