@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.session.variable.SessionMemory;
@@ -99,7 +100,7 @@ class ClientMemoryTest {
     }
 
     @Test
-    void closedSessionReturnsAllItsMemory() {
+    void closedSessionReturnsAllItsMemory() throws InterruptedException {
         long initialBytes = MemoryPool.getTotalUsedBytes();
         connection.execute("PREPARE lookup FROM 'SELECT 1 IN (" + "?,".repeat(5000) + "?)'");
         IntStream.range(0, 50).forEach(index -> connection.execute("DO GET_LOCK('n" + index + "', 0)"));
@@ -112,7 +113,14 @@ class ClientMemoryTest {
 
         connection.close();
 
-        assertThat(MemoryPool.getTotalUsedBytes()).isEqualTo(initialBytes);
+        // The named locks are deleted by a background transaction, which holds memory until it has committed.
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        long usedBytes = MemoryPool.getTotalUsedBytes();
+        while (usedBytes != initialBytes && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(5);
+            usedBytes = MemoryPool.getTotalUsedBytes();
+        }
+        assertThat(usedBytes).isEqualTo(initialBytes);
     }
 
     @Test
