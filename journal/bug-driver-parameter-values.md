@@ -13,3 +13,6 @@
 **Tests.** `ParameterProtocolTest.decimalIsStoredAsTextWithAllItsDigits`, `dateWithAZeroMonthIsStoredIfTheSqlModeAllowsIt`.
 
 **Cost.** None expected. Not measured.
+
+**Compared afterwards** through both JDBC drivers: 14 values, 9 column types and 4 statements. A string beside a BIT or YEAR column in `COALESCE` is now a number, and 2^64 - 1 is a valid `LIMIT`
+(`PreparedParameterTest`). The remaining differences of common values are in `docs/compatibility.md`; in them MySQL drops a fraction, or depends on the driver.

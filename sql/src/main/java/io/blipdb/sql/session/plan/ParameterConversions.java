@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.DeferredValue;
 import io.blipdb.sql.expression.DerivedType;
@@ -14,8 +15,10 @@ import io.blipdb.sql.type.json.JsonReader;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
-/** Converts a parameter that was sent as a string to its derived type. Any other value keeps its own type. */
+/** Converts parameters to their derived types. As in MySQL, a string is converted, and a number keeps its own type. */
 final class ParameterConversions {
+    private static final BigDecimal MAX_ROW_COUNT = BigDecimal.valueOf(Long.MAX_VALUE);
+
     private ParameterConversions() {}
 
     /** {@code characterSet} is the one from which {@code text} was decoded. */
@@ -34,8 +37,13 @@ final class ParameterConversions {
                 }
                 yield isExactNumber(type) ? toExactNumber(text, type) : text;
             }
-            case OPERAND -> isExactNumber(type) ? toExactNumber(text, type) : deferConversion(text, type);
+            case OPERAND -> type.isNumeric() && type.family() != TypeFamily.DOUBLE ? toExactNumber(text, type) : deferConversion(text, type);
         };
+    }
+
+    /** An unsigned integer above 2^63 - 1 arrives as a decimal. As a row count it means all rows. */
+    static Object convertDecimal(BigDecimal number, DerivedType derived) {
+        return derived.usage() == Usage.ROW_COUNT && number.compareTo(MAX_ROW_COUNT) > 0 ? Long.MAX_VALUE : number;
     }
 
     private static boolean isExactNumber(SqlType type) {
@@ -47,7 +55,7 @@ final class ParameterConversions {
         BigDecimal count = NumericPrefix.parseInteger(text).value();
         return count.signum() < 0
                 ? Long.MAX_VALUE
-                : count.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
+                : count.min(MAX_ROW_COUNT).longValue();
     }
 
     private static Object toExactNumber(String text, SqlType type) {
@@ -56,7 +64,7 @@ final class ParameterConversions {
         if (decimal.precision() - decimal.scale() > SqlType.MAX_DECIMAL_PRECISION) {
             return text;
         }
-        boolean isInteger = type.isInteger()
+        boolean isInteger = type.family() == TypeFamily.INTEGER
                 && decimal.scale() == 0
                 && decimal.unscaledValue().bitLength() < Long.SIZE
                 && (decimal.signum() >= 0 || !type.unsigned());

@@ -2,6 +2,7 @@ package io.blipdb.sql.session.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import java.math.BigDecimal;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
@@ -201,6 +202,8 @@ public final class PreparedStatement implements AutoCloseable {
                                     .clientCharacterSet()
                             : variables.get(i).type().collation().getCharacterSet();
                     convertedParameters[i] = ParameterConversions.convertString(text, characterSet, targets.get(i));
+                } else if (parameters[i] instanceof BigDecimal number) {
+                    convertedParameters[i] = ParameterConversions.convertDecimal(number, targets.get(i));
                 }
             }
         }
