@@ -1,6 +1,7 @@
 package io.blipdb.sql.catalog;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,12 @@ public final class TemporarySchema {
 
     public @Nullable Table findTable(QualifiedName name) {
         return tables.get(name);
+    }
+
+    public List<Table> listTablesAbsentFrom(TemporarySchema other) {
+        return tables.values().stream()
+                .filter(table -> !table.equals(other.findTable(table.getQualifiedName())))
+                .toList();
     }
 
     /** Returns a schema in which {@code name} denotes {@code table}, or nothing if that is null. */

@@ -6,11 +6,13 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.session.PendingCommit.Response;
 import io.blipdb.sql.session.plan.Plan;
@@ -18,9 +20,11 @@ import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.record.ResponseDigest;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.codec.CellSelection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +38,12 @@ final class StatementAttempt implements ResultSink {
     private final ExecutionContext context;
 
     private final long initialLastInsertId;
+    private final long initialFoundRowCount;
     private final boolean initialAutocommit;
+    private final TemporarySchema initialTemporarySchema;
+
+    /** Present only for a SET that reads tables, which can be restarted after it has assigned its variables. */
+    private @Nullable Map<SystemVariable, @Nullable Object> initialSettings;
 
     private final boolean isRecorded;
 
@@ -57,6 +66,8 @@ final class StatementAttempt implements ResultSink {
         context = new ExecutionContext(session, control);
         initialAutocommit = state.getVariables().isAutocommitEnabled();
         initialLastInsertId = state.getVariables().getLastInsertId();
+        initialFoundRowCount = state.getFoundRowCount();
+        initialTemporarySchema = state.getTemporaryTables().getSchema();
         isRecorded = session.getRecorder().beginStatement();
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null) {
@@ -99,6 +110,9 @@ final class StatementAttempt implements ResultSink {
             }
             return;
         }
+        if (initialSettings == null && request.getPlan().syntax() instanceof SessionStatement.SetVariables) {
+            initialSettings = state.getVariables().copySettings();
+        }
         state.getTransaction().confirmSnapshot();
         Transaction transaction = state.getTransaction().getTransaction();
         transaction.setBlockingAllowed(control.canBlock());
@@ -123,6 +137,15 @@ final class StatementAttempt implements ResultSink {
     void discardEffects() {
         discardResult();
         state.getUserVariables().undoAssignments();
+        if (initialSettings != null) {
+            state.getVariables().restoreSettings(initialSettings);
+            state.invalidatePlanningSettings();
+        }
+        if (savepoint != null) {
+            // Only CREATE TEMPORARY TABLE ... SELECT both runs in a transaction and adds a table.
+            TemporaryTables tables = state.getTemporaryTables();
+            tables.getSchema().listTablesAbsentFrom(initialTemporarySchema).forEach(tables::dropTable);
+        }
     }
 
     private void discardResult() {
@@ -130,6 +153,7 @@ final class StatementAttempt implements ResultSink {
             client.discardResultSet();
         }
         state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, initialLastInsertId);
+        state.setFoundRowCount(initialFoundRowCount);
     }
 
     /** If the commit of {@code SET autocommit = 1} fails, the client's retry must again be a single transaction. */

@@ -287,7 +287,8 @@ final class StatementRequest {
 
     private Plan planShape(StatementShape shape, Session session, PlanRequest request) {
         soleColumnLabel = shape.getSoleColumnLabel();
-        if (hasNextStatement && !session.isMultiStatementsAllowed()) {
+        // A replayed statement was accepted, whatever COM_SET_OPTION has chosen since.
+        if (hasNextStatement && replay == null && !session.isMultiStatementsAllowed()) {
             // The semicolon can be inside a stored program, whose own error is the useful one.
             var _ = shape.parse();
             String sql = text.getString();

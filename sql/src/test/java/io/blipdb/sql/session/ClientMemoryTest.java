@@ -3,12 +3,12 @@ package io.blipdb.sql.session;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,10 +3,10 @@ package io.blipdb.sql.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.math.BigDecimal;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,13 +70,17 @@ class PreparedParameterTest {
     @Test
     void stringBesideABitOrYearColumnIsANumber() {
         connection.execute("ALTER TABLE item ADD flags BIT(16), ADD season YEAR");
-        connection.executePrepared("UPDATE item SET flags = COALESCE(?, flags), season = COALESCE(?, season)", "5", "0");
-        assertThat(connection.queryRow("SELECT flags = 5 AND season = 0 FROM item")).isEqualTo("1");
+        connection.executePrepared(
+                "UPDATE item SET flags = COALESCE(?, flags), season = COALESCE(?, season)", "5", "0");
+        assertThat(connection.queryRow("SELECT flags = 5 AND season = 0 FROM item"))
+                .isEqualTo("1");
     }
 
     @Test
     void largestUnsignedIntegerIsAValidLimit() {
-        assertThat(connection.executePrepared("SELECT id FROM item LIMIT ?", new BigDecimal("18446744073709551615")).rows())
+        assertThat(connection
+                        .executePrepared("SELECT id FROM item LIMIT ?", new BigDecimal("18446744073709551615"))
+                        .rows())
                 .containsExactly(List.of("1"));
     }
 

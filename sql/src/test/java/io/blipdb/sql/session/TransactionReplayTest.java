@@ -289,6 +289,17 @@ class TransactionReplayTest {
         first.execute("BEGIN; " + FIND_MEMBER);
     }
 
+    @Test
+    void batchIsReplayedAfterMultipleStatementsHaveBeenDisallowed() {
+        first.execute("BEGIN");
+        first.execute(FIND_MEMBER + "; INSERT INTO note () VALUES ()");
+        first.runSession(session -> session.setMultiStatementsAllowed(false));
+        commitAfterConflict();
+
+        assertThat(second.queryRow("SELECT COUNT(*) FROM note")).isEqualTo("1");
+        assertThat(first.getErrorNumber("DO 1; DO 2")).isEqualTo(1064);
+    }
+
     private void addMember() {
         second.execute("INSERT INTO member (realm, email) VALUES (1, 'second')");
     }

@@ -1,9 +1,9 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.DeferredValue;
 import io.blipdb.sql.expression.DerivedType;
+import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
@@ -37,7 +37,10 @@ final class ParameterConversions {
                 }
                 yield isExactNumber(type) ? toExactNumber(text, type) : text;
             }
-            case OPERAND -> type.isNumeric() && type.family() != TypeFamily.DOUBLE ? toExactNumber(text, type) : deferConversion(text, type);
+            case OPERAND ->
+                type.isNumeric() && type.family() != TypeFamily.DOUBLE
+                        ? toExactNumber(text, type)
+                        : deferConversion(text, type);
         };
     }
 
@@ -53,9 +56,7 @@ final class ParameterConversions {
     /** MySQL reads the digits at the start as an unsigned integer, so a negative count wraps around. */
     private static Long toRowCount(String text) {
         BigDecimal count = NumericPrefix.parseInteger(text).value();
-        return count.signum() < 0
-                ? Long.MAX_VALUE
-                : count.min(MAX_ROW_COUNT).longValue();
+        return count.signum() < 0 ? Long.MAX_VALUE : count.min(MAX_ROW_COUNT).longValue();
     }
 
     private static Object toExactNumber(String text, SqlType type) {

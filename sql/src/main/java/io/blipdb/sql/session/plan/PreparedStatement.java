@@ -2,7 +2,6 @@ package io.blipdb.sql.session.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigDecimal;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
@@ -16,6 +15,7 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
 import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
