@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.differential.Outcome.Detail;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -219,6 +220,35 @@ class DifferentialTest {
         grammar.listExpansions("ALTER TABLE t ADD KEY (<indexed_column>)").forEach(servers::executeOnBlipDbOnly);
         grammar.listExpansions("SELECT id FROM t WHERE <filter>")
                 .forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
+        assertNoDifference();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "upsert_unique_key_order", message = "(?s)1 differences.*SELECT \\* FROM t")
+    void upsertTriesAnAddedUniqueKeyLast() throws IOException {
+        compareScript(
+                "upsert_key_order",
+                "CREATE TABLE t (id INT PRIMARY KEY, a INT UNIQUE, b INT NOT NULL, v INT)",
+                "INSERT INTO t VALUES (1, 1, 1, 0), (2, 2, 2, 0)",
+                "CREATE UNIQUE INDEX b ON t (b)",
+                "INSERT INTO t VALUES (3, 1, 2, 0) ON DUPLICATE KEY UPDATE v = 9",
+                "SELECT * FROM t");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "delete_limit_counts_cascaded_rows", message = "(?s)1 differences.*DELETE FROM t")
+    void limitOfADeletionWithASubqueryDoesNotCountCascadedRows() throws IOException {
+        compareScript(
+                "deletion_limit",
+                "CREATE TABLE t (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)",
+                "INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL)",
+                "CREATE TABLE bound AS SELECT 9 AS id",
+                "DELETE FROM t WHERE id < (SELECT id FROM bound) ORDER BY id LIMIT 2");
+    }
+
+    private void compareScript(String databaseName, String... statements) throws IOException {
+        createDatabase(databaseName);
+        Stream.of(statements).forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
         assertNoDifference();
     }
 
