@@ -46,41 +46,28 @@ public record TableDefinition(
     }
 
     public TableDefinition withPendingChange(@Nullable SchemaChange change) {
-        return withState(indexes, change, collationVersion, migrationFailure);
+        return withState(indexes, change, collationVersion, migrationFailure, hasCurrentCaseMapping);
     }
 
     public TableDefinition withMigrationFailure(@Nullable MigrationFailure failure) {
-        return withState(indexes, pendingChange, collationVersion, failure);
+        return withState(indexes, pendingChange, collationVersion, failure, hasCurrentCaseMapping);
     }
 
     /** {@code newIndexes} must have empty keyspaces wherever {@code version} changes the keys. */
     public TableDefinition withCollationVersion(CollationVersion version, List<Index> newIndexes) {
-        return withState(newIndexes, pendingChange, version, null);
+        return withState(newIndexes, pendingChange, version, null, hasCurrentCaseMapping);
     }
 
     public TableDefinition withCurrentCaseMapping(boolean isCurrent) {
-        return new TableDefinition(
-                name,
-                columns,
-                indexes,
-                foreignKeys,
-                checks,
-                collation,
-                comment,
-                nextSlot,
-                autoIncrementId,
-                creationEpochSecond,
-                pendingChange,
-                collationVersion,
-                migrationFailure,
-                isCurrent);
+        return withState(indexes, pendingChange, collationVersion, migrationFailure, isCurrent);
     }
 
     private TableDefinition withState(
             List<Index> newIndexes,
             @Nullable SchemaChange change,
             CollationVersion version,
-            @Nullable MigrationFailure failure) {
+            @Nullable MigrationFailure failure,
+            @Nullable Boolean isCaseMappingCurrent) {
         return new TableDefinition(
                 name,
                 columns,
@@ -95,6 +82,6 @@ public record TableDefinition(
                 change,
                 version,
                 failure,
-                hasCurrentCaseMapping);
+                isCaseMappingCurrent);
     }
 }
