@@ -25,3 +25,7 @@ reproduced against MySQL 8.4. No format changes, and speed was not measured.
 `AlterTableDifferentialTest` alters filled tables with up to three shuffled groups of clauses, which reuse names on purpose. After each
 statement that succeeds it compares rows, columns, key parts, constraints, lookups through each index and three writes. It does not compare
 which error a statement gets, and does not send one that MySQL refuses for a limit of its own algorithms.
+
+Besides the index above, it found that a functional index on a generated column was refused. Of 24 fresh seeds of its final form, 20 passed. Three
+differed only in whether a change to a functional index's column is refused. In one, MySQL had columns that only a statement which it had refused can have
+added, so BlipDB never got that statement. Other seeds than those of CI therefore need reading when they fail.
