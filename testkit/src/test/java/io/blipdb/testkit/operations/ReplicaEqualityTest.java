@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReplicaEqualityTest {
     /** Each script leaves the table or view %s, and must not stop the replica. BlipDB may refuse its ALTER TABLE. */
     private static final List<String> SCRIPTS = List.of(
-            "SET sql_mode = 'NO_BACKSLASH_ESCAPES'; CREATE VIEW %s AS SELECT NULLIF(HEX('c\\d') + 0, 0) AS n",
+            "SET sql_mode = 'NO_BACKSLASH_ESCAPES'; CREATE VIEW %s AS SELECT NULLIF(LENGTH('c\\d') + 0e0, 0) AS n",
             "SET sql_mode = 'NO_BACKSLASH_ESCAPES'; CREATE TABLE %s (e ENUM('c\\d')) COLLATE utf8mb4_bin SELECT 'c\\d' AS e",
             "CREATE TABLE %1$s (s CHAR(1), v VARCHAR(2) PRIMARY KEY); INSERT INTO %1$s (v) VALUES ('a'), ('a ')",
             "CREATE TABLE %1$s (v VARCHAR(2) PRIMARY KEY) CHARSET utf8mb4; INSERT INTO %1$s VALUES ('a'), ('a ')",

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +170,21 @@ class SourceDialectTest {
 
         assertThat(applyScript("DO 0")).isEmpty();
         assertEqualTable();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "follower_assumes_innodb", message = "a cascade that the source lacks")
+    void foreignKeyOfATableWithAnUnloggedEngineDoesNotCascade() throws Exception {
+        createDatabase(Product.MARIADB);
+
+        String error = applyScript("""
+                CREATE TABLE p (id INT PRIMARY KEY); SET default_storage_engine = MyISAM;
+                CREATE TABLE t (p_id INT); INSERT INTO p VALUES (1); INSERT INTO t VALUES (1);
+                ALTER TABLE t ADD FOREIGN KEY (p_id) REFERENCES p (id) ON DELETE CASCADE; DELETE FROM p""");
+
+        assertThat(executeSql(followed.getNode(), "SELECT * FROM " + database + ".t"))
+                .as("a cascade that the source lacks, after the error '%s'", error)
+                .containsExactly("1");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.blipdb.sql.type.convert;
 
 import com.google.common.math.IntMath;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
@@ -52,6 +53,9 @@ public final class EqualConversions {
         if (from.hasMembers() && to.isInteger()) {
             // An empty text can be the number 0 or a member.
             return value -> !value.equals("");
+        }
+        if (from.kind() == TypeKind.JSON && to.isInteger()) {
+            return value -> value instanceof JsonValue.Numeric number && number.family() == TypeFamily.INTEGER;
         }
         if (to.isScaledFloat() && from.kind() == to.kind() && from.scale() > to.scale()) {
             // The source changes only the definition, and so does not round.
