@@ -11,6 +11,7 @@
 `DeferredValue`, which runs within the statement; its warning is repeated for each evaluation, where MySQL gives one. A string that is assigned directly is left to its column.
 
 **Found with it.** An invalid date compared with a date column gave 1525 like a literal; it is now NULL with a warning, as in MySQL.
+A zero date or 2024-02-31 is compared under every `sql_mode`, and a string beside a binary string in a bitwise operation is bytes.
 
 **Tests.** `PreparedParameterTest.stringTakesTheTypeOfItsContext`, `stringThatIsNoNumberFailsAStrictWrite`, `derivedTypeFollowsASchemaChange`.
 

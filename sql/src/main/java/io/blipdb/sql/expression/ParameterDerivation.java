@@ -11,6 +11,7 @@ import io.blipdb.sql.parser.tree.UnaryOperator;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,7 +199,7 @@ public final class ParameterDerivation {
         boolean acceptsString = node instanceof ExpressionNode.Arithmetic arithmetic
                 && arithmetic.operator().isBitwise();
         if (acceptsString && type.isString()) {
-            return SqlType.NULL;
+            return type.family() == TypeFamily.BINARY && !type.isBinaryLiteral() ? type : SqlType.NULL;
         }
         return isNumericOperation(node) && type.kind() != TypeKind.NULL ? Coercions.getNumericType(type) : type;
     }

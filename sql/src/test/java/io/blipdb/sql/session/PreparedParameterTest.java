@@ -47,6 +47,9 @@ class PreparedParameterTest {
             SELECT (id, serial_number + 0) IN ((1, ?), (2, 0)) FROM item | 1234567890123456790 | 0
             SELECT ? IN (SELECT serial_number + 0 FROM item) | 1234567890123456790 | 0
             SELECT COUNT(*) FROM item WHERE sold > ? | x | 0
+            SELECT COUNT(*) FROM item WHERE sold > ? | 0000-00-00 | 1
+            SELECT COUNT(*) FROM item WHERE sold > ? | 2024-02-31 | 1
+            SELECT HEX(CAST(9 AS BINARY) & ?) | 1 | 31
             SELECT id FROM item LIMIT ? | 1 | 1
             SELECT NTILE(?) OVER () FROM item | 1 | 1
             SELECT COUNT(*) OVER (ROWS ? PRECEDING) FROM item | 1 | 1

@@ -8,6 +8,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -118,17 +119,22 @@ public final class ComparisonOperands {
     private static Expression convertToDate(
             Expression operand, SqlType otherType, SqlType comparisonType, boolean rejectsInvalid) {
         SqlType source = operand.type();
+        // Unlike a literal, a placeholder can be a zero date or one outside the calendar under every SQL mode.
+        boolean ignoresSqlMode =
+                rejectsInvalid && operand instanceof ParameterValue parameter && parameter.isPlaceholder();
         return CachedValue.cacheIfFixed(Derivation.of(comparisonType)
                 .withInheritedNullability()
                 .apply(Operand.asValue(operand), (value, context) -> {
                     TemporalParser.Result<LocalDateTime> parsed =
                             TemporalConversions.parseDateTime(value, source, context);
                     if (parsed != null
-                            && !(rejectsInvalid && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
+                            && !(rejectsInvalid
+                                    && !ignoresSqlMode
+                                    && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
                         return Conversions.fromDateTime(parsed.value(), comparisonType, context);
                     }
                     IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
-                    if (irregular != null && irregular.isAllowed(context)) {
+                    if (irregular != null && (ignoresSqlMode || irregular.isAllowed(context))) {
                         return Conversions.fromDateTime(
                                 irregular.toComparedValue(
                                         comparisonType.kind() == TypeKind.TIMESTAMP ? comparisonType : otherType),
