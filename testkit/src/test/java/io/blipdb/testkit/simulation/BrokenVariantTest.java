@@ -231,6 +231,9 @@ class BrokenVariantTest {
         Optional<Throwable> failure = LongStream.rangeClosed(1, MAX_SEED_COUNT)
                 .mapToObj(seed -> RandomSimulation.runSeed(seed, variant, null).failure())
                 .filter(Objects::nonNull)
+                // One defect can break several invariants, and which one notices first depends on the seed.
+                .filter(candidate -> !(candidate instanceof InvariantViolation)
+                        || String.valueOf(candidate.getMessage()).startsWith(invariant.getSimpleName()))
                 .findFirst();
         assertThat(failure.orElseThrow())
                 .isInstanceOf(InvariantViolation.class)
