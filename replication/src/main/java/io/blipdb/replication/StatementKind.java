@@ -10,12 +10,11 @@ public enum StatementKind {
     /** Like QUERY, for a shape whose results have lately been outdated. Its plain reads may take update locks. */
     CONTENDED_QUERY,
     /**
-     * A write in a transaction of several statements. Applications also claim a row with a write, so its locks are explicit
-     * if it is the first to read rows with a lock, or inserts before any other explicit lock or guarded delta. The locks of its
-     * reads also are if it reads many rows.
+     * A write in a transaction of several statements. Applications also claim a row with a write, so its locks are explicit.
+     * After an earlier statement's locking read, an increment is a guarded delta instead.
      */
     WRITE,
-    /** Like WRITE, for a shape whose results have lately been outdated. Its locks are explicit. */
+    /** Like WRITE, for a shape whose results have lately been outdated. It locks any counter that is not hot. */
     CONTENDED_WRITE,
     /** Like WRITE, for an insert whose unique keys are all generated, so that they claim nothing. */
     APPEND,

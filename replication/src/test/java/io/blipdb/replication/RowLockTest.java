@@ -258,6 +258,23 @@ class RowLockTest extends ClusterFixture {
         assertThat(results.getLast()).isFalse();
     }
 
+    @ParameterizedTest(name = "inserts: {0}")
+    @ValueSource(booleans = {false, true})
+    void laterWriteExcludesOnAnotherNode(boolean inserts) {
+        int id = inserts ? 9 : 2;
+        Transaction writer = executeOn(0, incrementRow(1));
+        writer.setStatementKind(StatementKind.WRITE);
+        cluster.executeStatement(writer, inserts ? _ -> writer.insert(createKey(id), new byte[16]) : incrementRow(id));
+
+        Transaction other = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
+        CompletableFuture<Void> read = cluster.startStatement(other, lockRow(id, LockMode.EXCLUSIVE));
+        cluster.advanceTime(Duration.ofSeconds(1));
+        assertThat(read).isNotDone();
+
+        assertCommits(writer);
+        assertThat(read).isCompleted();
+    }
+
     @Test
     void earlierWriteOfAnotherNodeCannotFailTheHolder() {
         Transaction writer = executeOn(1, transaction -> writeRow(transaction, 1, 7));

@@ -72,7 +72,6 @@ final class TransactionLocks {
     /** Whether an earlier statement has read with explicit locks that exclude. */
     private boolean hasExplicitRead;
 
-    private boolean hasDelta;
     private boolean followsLogRound;
 
     /** Whether a barrier or a lock request of this statement brings every commit that was acknowledged before it. */
@@ -209,26 +208,17 @@ final class TransactionLocks {
 
     /** Returns whether the current statement's locking reads, and its writes with them, exclude across nodes. */
     boolean excludesReaders() {
-        return switch (settings.getStatementKind()) {
-            case QUERY, CONTENDED_QUERY, CONTENDED_WRITE -> true;
-            case WRITE, APPEND -> !hasExplicitRead;
-            case AUTOCOMMIT, BACKGROUND -> false;
-        };
+        return !settings.getStatementKind().isSingleStatement();
     }
 
     /** Like {@link #excludesReaders}, for a statement without a locking read. A guarded delta never excludes. */
     private boolean excludesInserters() {
         List<Access> keys = claims.writtenKeys;
-        if (keys.isEmpty() || keys.size() > LARGE_ROW_COUNT) {
-            return false;
-        }
-        if (keys.getFirst().kind() == AccessKind.DELTA) {
-            hasDelta = true;
+        if (keys.isEmpty() || keys.size() > LARGE_ROW_COUNT || keys.getFirst().kind() == AccessKind.DELTA) {
             return false;
         }
         return switch (settings.getStatementKind()) {
-            case CONTENDED_WRITE -> true;
-            case WRITE -> !hasDelta && !settings.getLockOwner().holdsPromisedLocks();
+            case WRITE, CONTENDED_WRITE -> true;
             case QUERY, CONTENDED_QUERY, APPEND, AUTOCOMMIT, BACKGROUND -> false;
         };
     }
@@ -236,8 +226,7 @@ final class TransactionLocks {
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
         StatementKind kind = settings.getStatementKind();
-        return (kind == StatementKind.WRITE || kind == StatementKind.CONTENDED_WRITE)
-                && excludesReaders()
+        return (kind == StatementKind.CONTENDED_WRITE || (kind == StatementKind.WRITE && !hasExplicitRead))
                 && !services.contention().isHotCounter(key);
     }
 

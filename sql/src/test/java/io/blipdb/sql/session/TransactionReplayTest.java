@@ -84,7 +84,7 @@ class TransactionReplayTest {
     @CsvSource(delimiter = '|', textBlock = """
             SELECT amount FROM item WHERE id = 1               | UPDATE item SET amount = 11 WHERE id = 1
             SELECT id FROM item WHERE amount > 100             | INSERT INTO item VALUES (3, 300, '3')
-            DO (SELECT 1 FROM note FOR SHARE); UPDATE item SET label = 'x' WHERE amount > 100 | INSERT INTO item VALUES (3, 300, '3')
+            SET @n = (SELECT COUNT(*) FROM item WHERE amount > 100); UPDATE note SET body = 'x' WHERE @n > 0 | INSERT INTO item VALUES (3, 300, '3')
             SELECT SUM(label + 0) FROM item                    | UPDATE item SET label = '1x' WHERE id = 1
             DO (SELECT label + 0 FROM item WHERE id = 1)       | UPDATE item SET label = '1x' WHERE id = 1
             SELECT (SELECT id FROM item WHERE amount > 0)      | UPDATE item SET amount = 0 WHERE id = 1

@@ -40,6 +40,7 @@ final class RecordingClient implements Client {
 
     private static final int MAX_BUFFERED_ROW_COUNT = 2000;
 
+    private volatile CompletableFuture<?> commitPermit = CompletableFuture.completedFuture(true);
     private final Session session;
     private final List<List<String>> rows = new ArrayList<>();
     private List<ResultColumn> columns = List.of();
@@ -74,6 +75,10 @@ final class RecordingClient implements Client {
 
     <T> CompletableFuture<T> callSession(Function<Session, T> function) {
         return CompletableFuture.supplyAsync(() -> function.apply(session), EVENT_LOOP);
+    }
+
+    void setCommitPermit(CompletableFuture<?> commitPermit) {
+        this.commitPermit = commitPermit;
     }
 
     void setPinning(CompletableFuture<?> pinning) {
@@ -174,7 +179,7 @@ final class RecordingClient implements Client {
     @Override
     public CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
         commitListener.accept(session, commit);
-        return CompletableFuture.supplyAsync(() -> null, EVENT_LOOP);
+        return commitPermit.<@Nullable CommitTag>thenApplyAsync(_ -> null, EVENT_LOOP);
     }
 
     @Override

@@ -106,6 +106,11 @@ public final class TestConnection implements AutoCloseable {
         client.setPinning(pinning);
     }
 
+    /** Makes each commit with writes wait for {@code commitPermit}. */
+    public void setCommitPermit(CompletableFuture<?> commitPermit) {
+        client.setCommitPermit(commitPermit);
+    }
+
     /** Passes each call of {@code Client.prepareCommit} to {@code listener}. */
     public void setCommitListener(BiConsumer<Session, PendingCommit> listener) {
         client.setCommitListener(listener);

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
@@ -221,13 +222,18 @@ class PendingChangeTest {
     @Test
     void parentDeletionThatMissedAnUnindexedChildCannotCommitAfterValidation() {
         PausedChange change = new PausedChange(database, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
-        // After an explicit lock, those of a write are implicit, so the validation does not wait for them.
-        client.execute("BEGIN; DO (SELECT id FROM parent WHERE id = 3 FOR SHARE); DELETE FROM parent WHERE id = 1");
+        // The locks of an autocommit write are implicit, so the validation does not wait for them.
+        var isValidated = new AtomicBoolean();
+        client.setCommitListener((_, _) -> {
+            if (!isValidated.getAndSet(true)) {
+                change.executeStep();
+                change.executeStep();
+            }
+        });
 
-        change.executeStep();
-        change.executeStep();
-
-        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(client.getErrorNumber("SET wsrep_retry_autocommit = 0; DELETE FROM parent WHERE id = 1"))
+                .isEqualTo(1213);
+        assertThat(isValidated).isTrue();
     }
 
     @Test

@@ -157,13 +157,14 @@ class ConcurrentWriteTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             INSERT INTO events (id) VALUES (2) | 1
-            INSERT INTO events (id) VALUES (2); INSERT INTO events (id) VALUES (3) | 1
+            INSERT INTO events (id) VALUES (2); INSERT INTO events (id) VALUES (3) | 2
             INSERT INTO events (id) VALUES (2); DELETE FROM events WHERE id = 1 | 2
             INSERT INTO orders (note) VALUES (1) | 0
             INSERT INTO orders (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 1
-            SELECT * FROM events WHERE id = 1 FOR UPDATE; DELETE FROM orders; INSERT INTO events (id) VALUES (2) | 1
+            SELECT * FROM events WHERE id = 1 FOR UPDATE; DELETE FROM orders; INSERT INTO events (id) VALUES (2) | 3
+            SELECT * FROM events WHERE id = 1 FOR UPDATE; UPDATE events SET remaining = 0 WHERE id = 1 | 1
             """)
-    void firstInsertOfAChosenKeyAndFirstUpdateLockExplicitly(String statements, int expectedRequestCount) {
+    void writeLocksExplicitlyUnlessItsKeysAreGeneratedOrLocked(String statements, int expectedRequestCount) {
         first.execute("INSERT INTO orders (note) VALUES (0)");
         long previousCount = getLockRequestCount();
         first.execute("BEGIN; " + statements);
@@ -193,15 +194,26 @@ class ConcurrentWriteTest {
         "READ COMMITTED, false"
     })
     void childInsertAndParentDeleteNeverBothCommit(String isolationLevel, boolean childCommitsFirst) {
-        String begin = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; ";
-        first.execute("CREATE TABLE mutex (id INT PRIMARY KEY); INSERT INTO mutex VALUES (1)");
-        first.execute(begin + "INSERT INTO orders (event_id) VALUES (1)");
-        // After an explicit lock, those of a write are implicit, so that certification alone decides.
-        second.execute(begin + "DELETE FROM mutex; DELETE FROM events WHERE id = 1");
+        String setLevel = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; ";
+        first.execute(setLevel + "BEGIN; INSERT INTO orders (event_id) VALUES (1)");
+        // The locks of an autocommit write are implicit, so that certification alone decides.
+        second.execute("SET wsrep_retry_autocommit = 0");
+        var hasExecuted = new CompletableFuture<Boolean>();
+        var commitPermit = new CompletableFuture<Boolean>();
+        second.setCommitListener((_, _) -> hasExecuted.complete(true));
+        second.setCommitPermit(commitPermit);
+        CompletableFuture<TestResult> deletion = second.submit(setLevel + "DELETE FROM events WHERE id = 1");
+        CompletableFuture.anyOf(hasExecuted, deletion).join();
 
-        (childCommitsFirst ? first : second).execute("COMMIT");
+        if (childCommitsFirst) {
+            first.execute("COMMIT");
+        }
+        commitPermit.complete(true);
 
-        assertThat((childCommitsFirst ? second : first).commitWithoutReplay()).isEqualTo(1213);
+        assertThat(TestConnection.getErrorNumber(deletion)).isEqualTo(childCommitsFirst ? 1213 : 0);
+        if (!childCommitsFirst) {
+            assertThat(first.commitWithoutReplay()).isEqualTo(1213);
+        }
         assertThat(first.query("SELECT * FROM orders WHERE event_id NOT IN (SELECT id FROM events)"))
                 .isEmpty();
     }
