@@ -359,6 +359,9 @@ final class StreamTransport implements Transport {
             return;
         }
         isEnded = true;
+        if (mayContinueElsewhere()) {
+            session.getMigration().keepRowLocks();
+        }
         endpoint.removeStream(id);
         output.close();
         if (pin != null) {
@@ -367,8 +370,12 @@ final class StreamTransport implements Transport {
         getEventLoop().execute(this::closeConnection);
     }
 
+    private boolean mayContinueElsewhere() {
+        return isMoving && (exporter.isMovable() || wasMovable || resumer != null || responseCount == 0);
+    }
+
     private void closeConnection() {
-        if (isMoving && (exporter.isMovable() || wasMovable || resumer != null || responseCount == 0)) {
+        if (mayContinueElsewhere()) {
             session.getMigration().closeForMove();
         }
         connection.onClosed();

@@ -91,6 +91,10 @@ public final class LockOwner {
         isMoving = true;
     }
 
+    public boolean isMoving() {
+        return isMoving;
+    }
+
     /** Returns whether it has requested an explicit lock, or another transaction has made one of its locks explicit. */
     public boolean hasSentCommand() {
         return hasSentCommand;

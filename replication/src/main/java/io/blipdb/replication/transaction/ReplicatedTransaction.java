@@ -509,6 +509,11 @@ public final class ReplicatedTransaction implements Transaction {
             close();
             return COMPLETED;
         }
+        if (settings.getLockOwner().isMoving()) {
+            cancelStatement();
+            close();
+            return COMPLETED;
+        }
         if (!ended) {
             cancelStatement();
             discardState();

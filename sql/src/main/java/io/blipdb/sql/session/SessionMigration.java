@@ -97,9 +97,17 @@ public final class SessionMigration {
         return userLocks.hasLocks();
     }
 
+    /** Precedes anything that may fail the session's request because it has moved, and so release its row locks. */
+    public void keepRowLocks() {
+        if (hasReportedRowLocks) {
+            session.getState().getTransaction().prepareMove();
+        }
+    }
+
     /** Closes a session that may continue on another node, and keeps its locks for the takeover. */
     public void closeForMove() {
         isMoving = true;
+        keepRowLocks();
         userLocks.prepareMove();
         engine.getSessions().reserveId(session.getId());
         session.close();
@@ -229,11 +237,10 @@ public final class SessionMigration {
 
     /** Rolls back. After {@link #closeForMove}, the row locks remain for the session's next node. */
     void rollBackTransaction() {
-        SessionTransaction transaction = session.getState().getTransaction();
-        if (isMoving && hasReportedRowLocks) {
-            transaction.rollbackForMove();
+        if (isMoving) {
+            keepRowLocks();
         }
-        transaction.rollback();
+        session.getState().getTransaction().rollback();
     }
 
     private boolean tryReplaceEarlierSession(Consumer<SqlException> errorHandler) {

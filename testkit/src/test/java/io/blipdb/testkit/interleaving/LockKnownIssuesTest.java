@@ -34,7 +34,8 @@ class LockKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "later_increment_does_not_exclude", message = "the error of NOWAIT")
     void laterIncrementExcludesOnAnotherNode() {
-        cluster.executeStatement(writer, "UPDATE d.stock SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1");
+        cluster.executeStatement(
+                writer, "UPDATE d.stock SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1");
 
         assertIsLocked(2);
     }
@@ -42,7 +43,8 @@ class LockKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "large_insert_does_not_exclude", message = "the error of NOWAIT")
     void largeInsertExcludesOnAnotherNode() {
-        String rows = IntStream.range(10, 1011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
+        String rows =
+                IntStream.range(10, 1011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
         cluster.executeStatement(writer, "INSERT INTO d.stock VALUES " + rows);
 
         assertIsLocked(10);

@@ -16,11 +16,13 @@ import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,9 @@ public final class SessionTransaction {
 
     /** The transaction whose commit has started, until the statement ends. */
     private @Nullable Transaction committed;
+
+    /** The transaction whose commit waits for its tag. */
+    private @Nullable Transaction awaitingTag;
 
     /** Holds the locks of a transaction that is being replayed, until its first statement. */
     private @Nullable Transaction retry;
@@ -282,7 +287,9 @@ public final class SessionTransaction {
     /** {@code committing} is {@code replicated} with the temporary tables, which a later close must leave alone. */
     private CompletableFuture<?> submitCommit(
             Transaction committing, Transaction replicated, @Nullable CompletableFuture<@Nullable CommitTag> tag) {
+        awaitingTag = null;
         if (tag != null && !tag.isDone()) {
+            awaitingTag = replicated;
             return tag.handleAsync((_, _) -> submitCommit(committing, replicated, tag), eventLoop)
                     .thenCompose(commit -> commit);
         }
@@ -328,18 +335,11 @@ public final class SessionTransaction {
         }
     }
 
-    /** Rolls back, but keeps the row locks until another node has had the time to take them over. */
-    public void rollbackForMove() {
-        Transaction holder = transaction != null ? transaction : retry != null ? retry : committed;
-        if (holder != null) {
-            holder.cancelStatement();
-            transaction = null;
-            retry = null;
-            committed = null;
-            holder.prepareMove();
-            holder.close();
-        }
-        rollback();
+    /** Makes the current transaction keep its row locks for another node to take over, however it fails from now on. */
+    public void prepareMove() {
+        Stream.of(transaction, retry, committed, awaitingTag)
+                .filter(Objects::nonNull)
+                .forEach(Transaction::prepareMove);
     }
 
     public void rollback() {

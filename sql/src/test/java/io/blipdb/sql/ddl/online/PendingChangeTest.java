@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
@@ -20,6 +19,7 @@ import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
