@@ -1,7 +1,41 @@
 # Reports that no test reproduces
 
-The README's known issues each have a test. These reports have none, because an attempt to reproduce them failed or because they are a matter of latency.
+Each of the README's known issues has a test. These reports have none. All attempts ran on three cores of a busy machine, so their times say little.
+
+## Not reproduced
 
 | Report | What was tried |
 |---|---|
-| `JSON_TYPE` of a TIMESTAMP was `DATETIME` in one [differential seed](differential-testing.md) | Columns of two precisions through `CAST`, `JSON_ARRAY`, `JSON_OBJECT`, `JSON_ARRAYAGG`, `COALESCE`, `IF`, `MAX` and a subquery all equal MySQL 8.4. |
+| `JSON_TYPE` of a TIMESTAMP was `DATETIME` in one [differential seed](differential-testing.md) | Columns of two precisions through `CAST`, `JSON_ARRAY`, `JSON_OBJECT`, `JSON_ARRAYAGG`, `COALESCE`, `IF`, `MAX` and a subquery all equal MySQL 8.4. The seed itself was not run again. |
+| Debezium's connection through a router [closed once](independent-check.md), and its snapshot's lock [timed out once](binary-log.md) | `DebeziumTest` through a router, with the default lock timeout of 10 s and without its kill, passed 3 of 3 runs. |
+| Moves in an overload [gave stock clients 1213 or skipped ids](router-verification.md) | The 52 routed client tests passed once on three nodes instead of one. They stay on one node, since a move may skip ids by design. |
+| Simulator seed 13713 [failed `Progress`](unconfirmed-members.md) | Seeds 13700 to 13759 pass. A seed replays only on its own commit. |
+| Short statements [got 1041 under saturation](peak-load.md) | A closed-loop on-sale with 1,200 connections on three nodes with 1 GiB heaps had no failed request in 20 s. |
+| A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | Only the existing simulations of partial cuts and loaded relays, which pass. |
+| One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. The replication scenarios cover every column type. |
+
+## Latency
+
+No untimed test can show these, and a timed one would fail on a busy machine.
+
+| Report | What was tried |
+|---|---|
+| 200 sorting reports [stall other clients](peak-load.md) for seconds | On a 1 GiB heap, a point read took up to 1.0 s, with no view change, and 133 reports got 1038. The README's limits state it. |
+| So did 100 clients with large row `IN` lists | With 10,000 pairs each on a 1 GiB heap, they got results or 1041, and the node stayed up. |
+| The direct clients of a [starved](long-faults.md) or [throttled](store-compaction.md) node wait for minutes | Not run again. The node is slow, and its answers are right. |
+| 30,000 transactions a second are [not held](peak-load.md) | Not run again. The README's limits state it. |
+
+## Without a reference
+
+| Report | Why |
+|---|---|
+| `serial IN (SELECT ?)` compares a string above 2^53 as a DOUBLE | Of two neighbors it matches both and MySQL 8.4 neither, so MySQL gives no expected value. |
+| `setNString` stores an emoji, where MySQL gives 1366 | Nothing is lost or wrong. |
+
+## Only read in the code, and not tried
+
+- A donor's restart drops the pin of its log, so a joiner may need a second full copy.
+- Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.
+- A backup of an abandoned history is not refused with the new archive if both histories have the same epoch at its seqno.
+- The expression of a followed stored column is trusted to compute alike on MariaDB.
+- `SHOW CREATE TABLE` in an old snapshot shows the old definition under a newer grant.

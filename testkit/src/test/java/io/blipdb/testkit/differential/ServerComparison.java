@@ -24,7 +24,12 @@ final class ServerComparison implements AutoCloseable {
     }
 
     interface Connector {
-        ClientSession openSession() throws SQLException;
+        /** Any account but root must have no password. */
+        ClientSession openSession(String user) throws SQLException;
+
+        default ClientSession openSession() throws SQLException {
+            return openSession("root");
+        }
     }
 
     record ClientSession(Connection connection) {
@@ -111,8 +116,11 @@ final class ServerComparison implements AutoCloseable {
     private static String runProgram(ClientProgram program, String url, String password) throws SQLException {
         List<Connection> connections = new ArrayList<>();
         try {
-            return program.runClient(() -> {
-                connections.add(DriverManager.getConnection(url, "root", password));
+            return program.runClient(user -> {
+                connections.add(DriverManager.getConnection(
+                        user.equals("root") ? url : url.replace("createDatabaseIfNotExist=true&", ""),
+                        user,
+                        user.equals("root") ? password : ""));
                 return new ClientSession(connections.getLast());
             });
         } finally {

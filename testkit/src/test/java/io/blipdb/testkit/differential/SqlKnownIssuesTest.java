@@ -3,6 +3,8 @@ package io.blipdb.testkit.differential;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,23 +108,98 @@ class SqlKnownIssuesTest {
         servers.assertSameResult(ENTRIES + script);
     }
 
-    /** The driver allows multiple statements only while it sends a batch of more than three. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT details FROM seat_view", "SELECT state FROM seat GROUP BY state WITH ROLLUP LIMIT 1"})
+    @ExpectedFailure(issue = "jdbc_class_through_view_or_rollup", message = "BlipDB: (byte\\[]|Boolean)")
+    void driverReturnsTheClassThatItReturnsForMySql(String query) throws Exception {
+        servers.assertSameResult("mariadb", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE seat (state TINYINT(1), details JSON);
+                    INSERT INTO seat VALUES (3, '[1]');
+                    CREATE VIEW seat_view AS SELECT details FROM seat""");
+            try (Statement statement = session.connection().createStatement();
+                    ResultSet rows = statement.executeQuery(query)) {
+                rows.next();
+                return rows.getObject(1).getClass().getSimpleName();
+            }
+        });
+    }
+
     @Test
     @ExpectedFailure(
-            issue = "replay_fails_after_multi_statement_batch",
-            message = "MySQL: 0 affected, BlipDB: error 1213")
-    void transactionWithARewrittenBatchIsReplayed() throws Exception {
-        servers.assertSameResult("mysql", "rewriteBatchedStatements=true", connector -> {
+            issue = "cursor_timeout_is_error_1317",
+            message = "MySQL: MySQLTimeoutException, BlipDB: MySQLQueryInterrupted")
+    void queryTimeoutOfACursorIsReportedAsATimeout() throws Exception {
+        servers.assertSameResult("mysql", "useCursorFetch=true&defaultFetchSize=2", connector -> {
             var session = connector.openSession();
-            session.executeScript(ENTRIES + "BEGIN; SELECT id FROM event WHERE id + 1 = 0");
-            try (Statement batch = session.connection().createStatement()) {
-                for (int id = 0; id < 5; id++) {
-                    batch.addBatch("UPDATE entry SET event_id = 9 WHERE id = " + id);
-                }
-                batch.executeBatch();
+            session.executeScript(ENTRIES + "DO 1");
+            try (var query = session.connection().prepareStatement("SELECT id, SLEEP(3) FROM event")) {
+                query.setQueryTimeout(1);
+                ResultSet rows = query.executeQuery();
+                return "a row: " + rows.next();
+            } catch (SQLException error) {
+                return error.getClass().getSimpleName();
             }
-            connector.openSession().executeScript("INSERT INTO event VALUES (10)");
-            return session.executeScript("COMMIT");
         });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "set_global_repeats_in_restart", message = "MySQL: \\[105.0], BlipDB: \\[106.0]")
+    void restartedStatementAssignsAGlobalVariableOnce() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript(ENTRIES + "SET GLOBAL long_query_time = 100; BEGIN; SELECT id FROM event");
+            connector.openSession().executeScript("UPDATE entry SET event_id = 5 WHERE id = 1");
+            return session.executeScript("""
+                    SET GLOBAL long_query_time = @@global.long_query_time + (SELECT event_id FROM entry WHERE id = 1 FOR UPDATE);
+                    SELECT @@global.long_query_time""");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE INDEX by_event ON entry (event_id, id)",
+                "DROP INDEX event_id ON entry",
+                "CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO private.cart"
+            })
+    @ExpectedFailure(issue = "definition_privilege_differences", message = "MySQL: error 1142, BlipDB: 0 affected")
+    void definitionNeedsThePrivilegesThatItNeedsInMySql(String statement) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            connector
+                    .openSession()
+                    .executeScript(
+                            ENTRIES
+                                    + "CREATE USER IF NOT EXISTS designer; GRANT ALTER, CREATE TEMPORARY TABLES ON * TO designer; CREATE DATABASE IF NOT EXISTS private");
+            return connector.openSession("designer").executeScript(statement);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE t (c JSON); INSERT INTO t VALUES ('true'); ALTER TABLE t MODIFY c INT",
+                "CREATE TEMPORARY TABLE t (id INT); INSERT INTO t VALUES (1); ALTER TABLE t ADD n INT, ADD PRIMARY KEY (n)",
+                "CREATE TABLE t (n INT); INSERT INTO t VALUES (1000); ALTER TABLE t ADD v TINYINT AS (n) VIRTUAL",
+                "CREATE TABLE t (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO t VALUES (0, 'b'), (0, 'a'); ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE; SELECT name FROM t ORDER BY id"
+            })
+    @ExpectedFailure(issue = "alter_table_conversion_differences", message = "MySQL: .*, BlipDB: ")
+    void alterTableConvertsRowsAsMySqlDoes(String script) throws Exception {
+        servers.assertSameResult(script);
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "number_parameter_beside_date_is_text",
+            message = "MySQL: \\[2024-01-05], BlipDB: \\[20240105]")
+    void numberParameterBesideADateIsADate() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE ticket (day DATE);
+                INSERT INTO ticket VALUES (NULL);
+                PREPARE read_day FROM 'SELECT COALESCE(?, day) FROM ticket';
+                SET @day = 20240105;
+                EXECUTE read_day USING @day""");
     }
 }

@@ -1,9 +1,9 @@
 package io.blipdb.testkit.interleaving;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class TransactionKnownIssuesTest {
     private static final int LOCK_WAIT_TIMEOUT = 1205;
     private static final int NAMED_LOCK_DEADLOCK = 3058;
-    private static final int BOOKING_COUNT = 2000;
+    private static final int BOOKING_COUNT = 20_000;
 
     @AutoClose
     private final SqlCluster cluster = new SqlCluster(1);
@@ -34,18 +34,6 @@ class TransactionKnownIssuesTest {
         for (SimulatedConnection connection : List.of(first, second, third)) {
             cluster.executeScript(connection, "USE shop; SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1");
         }
-    }
-
-    @Test
-    @ExpectedFailure(issue = "later_writes_do_not_exclude", message = "the second claim.*but was: 0")
-    void laterWriteOfATransactionExcludesOnOtherNodes() {
-        cluster.executeScript(
-                first, "BEGIN; UPDATE seat SET buyer = 1 WHERE id = 1; INSERT INTO seat VALUES (4, 4, 1)");
-        cluster.executeScript(second, "BEGIN; UPDATE seat SET buyer = 2 WHERE id = 2");
-
-        assertThat(tryStatement(second, "INSERT INTO seat VALUES (4, 4, 2)").errorNumber())
-                .as("the second claim")
-                .isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
     @Test
@@ -125,49 +113,32 @@ class TransactionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "ordered_writes_deadlock", message = "the errors of both commits.*1213")
-    void transactionsWithOneLockOrderBothCommit() {
-        cluster.executeScript(first, """
-                BEGIN;
-                SELECT * FROM seat WHERE id = 1 FOR UPDATE;
-                UPDATE seat SET buyer = 1 WHERE id = 1;
-                UPDATE seat SET buyer = 1 WHERE id = 2;
-                SELECT id FROM seat WHERE id = 3 FOR UPDATE""");
-        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; BEGIN");
-        CompletableFuture<Response> lock = second.submitStatement("UPDATE seat SET buyer = 2 WHERE id = 2")
-                .thenCompose(_ -> second.submitStatement("SELECT id FROM seat WHERE id = 3 FOR UPDATE"));
-        cluster.runUntil(lock::isDone, Duration.ofMillis(200));
-
-        assertThat(List.of(
-                        tryStatement(first, "COMMIT").errorNumber(),
-                        cluster.awaitResult(lock).errorNumber()))
-                .as("the errors of both commits")
-                .containsOnly(0);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "found_rows_overwritten_by_restart", message = "FOUND_ROWS.*but was: .\"1\"")
-    void restartedStatementReadsTheEarlierFoundRows() {
-        cluster.executeScript(first, "BEGIN; SELECT SQL_CALC_FOUND_ROWS id FROM seat LIMIT 2");
-        cluster.executeScript(second, "UPDATE seat SET buyer = 2 WHERE id = 1");
-
-        assertThat(cluster.executeScript(first, "SELECT FOUND_ROWS(), buyer FROM seat WHERE id = 1 FOR UPDATE")
-                        .listKeys())
-                .as("FOUND_ROWS()")
-                .isEqualTo(List.of("3"));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "temporary_table_select_restart_loses_rows", message = "the copied rows.*but was: 0")
-    void temporaryTableGetsRowsThatChangedAfterTheSnapshot() {
+    @ExpectedFailure(issue = "replace_fails_on_pending_unique_key", message = "the replacement.*but was: 1062")
+    void replaceSucceedsWhileAUniqueKeyIsAdded() {
         createBookings();
-        cluster.executeScript(first, "BEGIN; SELECT id FROM seat");
-        cluster.executeScript(second, "UPDATE booking SET code = -1 WHERE id = 7");
-        cluster.executeScript(first, "CREATE TEMPORARY TABLE IF NOT EXISTS report SELECT * FROM booking");
+        CompletableFuture<Response> change = first.submitStatement("ALTER TABLE booking ADD UNIQUE (code)");
+        String progressQuery = "SELECT 1 FROM performance_schema.blipdb_schema_changes WHERE rows_completed > 0";
+        checkState(cluster.waitUntil(
+                () -> !tryStatement(third, progressQuery).rows().isEmpty()));
 
-        assertThat(cluster.executeScript(first, "SELECT id FROM report").rows().size())
-                .as("the copied rows")
-                .isEqualTo(BOOKING_COUNT);
+        Response replacement = tryStatement(second, "REPLACE INTO booking VALUES (-1, 0)");
+        cluster.awaitResult(change);
+        assertThat(replacement.errorNumber()).as("the replacement").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "view_checks_invoker_for_sequence", message = "the read.*but was: 1142")
+    void definerViewUsesItsSequenceAsTheDefiner() {
+        cluster.executeScript(first, """
+                CREATE SEQUENCE serial;
+                CREATE VIEW next_serial AS SELECT NEXTVAL(shop.serial) AS id;
+                CREATE USER clerk;
+                GRANT SELECT ON next_serial TO clerk""");
+
+        assertThat(tryStatement(cluster.openConnection(1, "clerk"), "SELECT id FROM shop.next_serial")
+                        .errorNumber())
+                .as("the read")
+                .isZero();
     }
 
     private void createBookings() {

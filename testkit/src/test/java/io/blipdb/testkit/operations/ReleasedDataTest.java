@@ -2,9 +2,11 @@ package io.blipdb.testkit.operations;
 
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,22 @@ class ReleasedDataTest {
             assertThat(executeSql(node, "CHECK TABLE shop.bracket, shop.import, shop.buyer, shop.collision"))
                     .filteredOn("OK"::equals)
                     .hasSize(4);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "old_view_with_binary_literal_fails", message = "the view.*Cannot convert string")
+    void viewWithABinaryLiteralKeepsItsResult() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
+            LocalNode node = cluster.getNode("node1");
+            Path backup = BACKUP.getParent().resolveSibling("release-0.1.0-view/backup");
+            Operator.runBlipDb(0, "backup", "restore", Operator.formatConfigOption(node), backup);
+            cluster.start();
+
+            assertThatCode(() -> assertThat(executeSql(node, "SELECT * FROM shop.seat_checksum"))
+                            .containsExactly("1994328735"))
+                    .as("the view")
+                    .doesNotThrowAnyException();
         }
     }
 }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
+import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -24,6 +26,7 @@ class ResourceKnownIssuesTest {
     private static final long SMALL_VOLUME_BYTES = 384L << 20;
     private static final int IMAGE_BYTES = 256 << 10;
     private static final int VISITS_PER_INSERT = 10_000;
+    private static final String POSTER_SCHEMA = "CREATE DATABASE shop; CREATE TABLE shop.poster (image LONGBLOB)";
 
     @TempDir
     Path directory;
@@ -67,18 +70,78 @@ class ResourceKnownIssuesTest {
                     SMALL_VOLUME_BYTES));
             closer.register(cluster).start();
             try (Connection connection = Operator.openConnection(cluster.getNode("node3"))) {
-                executeScript(connection, "CREATE DATABASE shop; CREATE TABLE shop.poster (image LONGBLOB)");
+                executeScript(connection, POSTER_SCHEMA);
 
-                assertThatCode(() -> insertImages(connection)).as("the inserts").doesNotThrowAnyException();
+                assertThatCode(() -> insertImages(connection, SMALL_VOLUME_BYTES))
+                        .as("the inserts")
+                        .doesNotThrowAnyException();
             }
         }
     }
 
-    private static void insertImages(Connection connection) throws Exception {
+    @Test
+    @ExpectedFailure(issue = "archive_gets_gaps", message = "has a gap")
+    void archiveOutlastsAnOutageOfItsVolume() throws Exception {
+        Path archive = directory.resolve("archive");
+        Path backup = directory.resolve("backup");
+        try (LocalCluster original = LocalCluster.create(
+                        directory.resolve("original"),
+                        LocalCluster.createLoopbackMembers(1),
+                        Operator.ROOT_PASSWORD,
+                        Map.of(
+                                "archive_dir",
+                                "'" + archive + "'",
+                                "log_retention",
+                                "'1MiB'",
+                                "warm_up_timeout",
+                                "'0s'"));
+                LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1);
+                Connection connection = startCluster(original)) {
+            LocalNode node = original.getNode("node1");
+            var control = new ControlClient(node.getConfig());
+            control.createBackup(backup);
+            executeScript(connection, POSTER_SCHEMA);
+            // A backup flushes the store, after which the log discards what precedes it.
+            for (int index = 0; index < 6; index++) {
+                insertImages(connection, 4 << 20);
+                control.createBackup(directory.resolve("backup" + index));
+            }
+            Operator.waitUntil("the log is trimmed", () -> readLogSizeBytes(node) < 20 << 20);
+            long lastSeqno = readStatus(node, "wsrep_last_committed");
+            Files.createDirectory(archive);
+            Operator.waitUntil("the archive is current", () -> readStatus(node, "blipdb_archived_seqno") >= lastSeqno);
+
+            String config = Operator.formatConfigOption(restored.getNode("node1"));
+            Operator.runBlipDb(
+                    0, "backup", "restore", config, backup, "--archive", archive, "--until-seqno", lastSeqno);
+        }
+    }
+
+    private static Connection startCluster(LocalCluster cluster) throws Exception {
+        cluster.start();
+        return Operator.openConnection(cluster.getNodes().getLast());
+    }
+
+    private static double readLogSizeBytes(LocalNode node) throws Exception {
+        return node.getAdminClient()
+                .fetchText("/metrics")
+                .lines()
+                .filter(line -> line.startsWith("blipdb_log_size_bytes "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static long readStatus(LocalNode node, String name) throws Exception {
+        return Long.parseLong(
+                executeSql(node, "SHOW STATUS LIKE '" + name + "'").getLast());
+    }
+
+    private static void insertImages(Connection connection, long totalBytes) throws Exception {
         var random = new Random(1);
         byte[] image = new byte[IMAGE_BYTES];
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO shop.poster VALUES (?)")) {
-            for (long sizeBytes = 0; sizeBytes < SMALL_VOLUME_BYTES; sizeBytes += IMAGE_BYTES) {
+            for (long sizeBytes = 0; sizeBytes < totalBytes; sizeBytes += IMAGE_BYTES) {
                 random.nextBytes(image);
                 insert.setBytes(1, image);
                 insert.execute();

@@ -14,8 +14,10 @@ import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,35 @@ class RouterKnownIssuesTest {
         }
 
         assertThat(update.isDone()).as("answered within 18 s").isTrue();
+    }
+
+    /** The blip brings more sessions to one node than the 1,000 that it admits, and idle ones never leave. */
+    @Test
+    @ExpectedFailure(issue = "blip_causes_too_many_connections", message = "the errors of the logins.*1040")
+    void loginsSucceedAfterABlipWhileTheClusterHasCapacity() {
+        for (int routerIndex = 0; routerIndex < 11; routerIndex++) {
+            var otherRouter = new SimulatedRouter("router" + routerIndex, cluster, UnaryOperator.identity());
+            for (int index = 0; index < 100; index++) {
+                checkState(logIn(otherRouter).errorNumber() == 0, "A login before the blip failed");
+            }
+        }
+        List<Runnable> repairs = Stream.of(1, 2)
+                .map(nodeId ->
+                        ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses()))
+                .toList();
+        cluster.runFor(Duration.ofMillis(500));
+        repairs.forEach(Runnable::run);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(Stream.generate(() -> logIn(router).errorNumber()).limit(50))
+                .as("the errors of the logins")
+                .containsOnly(0);
+    }
+
+    private Response logIn(SimulatedRouter target) {
+        var login = new CompletableFuture<Response>();
+        var _ = new SimulatedClient(target, login::complete);
+        return awaitResponse(login);
     }
 
     private void pauseNode(SimulatedNode node, Duration duration) {

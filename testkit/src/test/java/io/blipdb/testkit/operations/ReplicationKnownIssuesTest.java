@@ -1,0 +1,101 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeScript;
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import io.blipdb.testkit.operations.SourceServer.Product;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open bugs in which replication from or to a real server stops at valid input. */
+class ReplicationKnownIssuesTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    @ExpectedFailure(issue = "follower_stops_at_hash_key", message = "the follower's error.*column")
+    void tableWithAShortHashKeyIsFollowed() throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
+            followed.getSource().executeSql("""
+                    CREATE DATABASE shop;
+                    CREATE TABLE shop.seat (id INT PRIMARY KEY, code INT, UNIQUE (code) USING HASH);
+                    INSERT INTO shop.seat VALUES (1, 1)""");
+
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .as("the follower's error")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "follower_lacks_unverified_tls_1_3", message = "the connection's error")
+    void sourceThatOffersOnlyTls13IsFollowedWithoutVerification() throws Exception {
+        try (var followed = new FollowedSource(Product.MYSQL, directory, "UTC");
+                Connection connection = Operator.openConnection(followed.getNode())) {
+            followed.getSource().executeSql("SET GLOBAL tls_version = 'TLSv1.3'; ALTER INSTANCE RELOAD TLS");
+            followed.startAt(followed.getSource().readLogEnd());
+            followed.getSource().executeSql("CREATE DATABASE shop");
+            Operator.waitUntil(
+                    "the follower fails or applies",
+                    () -> !SourceServer.readReplicaStatus(connection)
+                                    .get("Last_IO_Error")
+                                    .isEmpty()
+                            || executeSql(connection, "SHOW DATABASES").contains("shop"));
+
+            assertThat(SourceServer.readReplicaStatus(connection).get("Last_IO_Error"))
+                    .as("the connection's error")
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET time_zone = 'Europe/Berlin'; CREATE TABLE seat (id INT PRIMARY KEY)",
+                "CREATE TABLE seat (id INT) ENGINE = ARCHIVE; INSERT INTO seat VALUES (1); DELETE FROM seat"
+            })
+    @ExpectedFailure(
+            issue = "replica_stops_at_zone_or_engine",
+            message = "the replica's error.*(time zone|Can't find record)")
+    void replicaAppliesADefinitionThatDoesNotDependOnItsZoneOrEngine(String script) throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
+                var replica =
+                        new SourceServer(Product.MYSQL, directory.resolve("replica"), "--replica-parallel-workers=0")) {
+            cluster.start();
+            LocalNode node = cluster.getNode("node1");
+            List<String> end;
+            try (Connection connection = Operator.openConnection(node)) {
+                executeScript(connection, """
+                        CREATE USER follower IDENTIFIED BY '%s';
+                        GRANT REPLICATION SLAVE ON *.* TO follower;
+                        SET GLOBAL log_bin = ON""".formatted(SourceServer.PASSWORD));
+                replica.changeSource(
+                        node,
+                        "SOURCE_SSL = 1, SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
+                                .formatted(executeSql(connection, "SHOW BINARY LOG STATUS")
+                                        .toArray()));
+                executeScript(connection, "CREATE DATABASE shop; USE shop; " + script);
+                end = executeSql(connection, "SHOW BINARY LOG STATUS");
+            }
+            replica.executeSql("START REPLICA");
+            Operator.waitUntil("the replica stops or reaches " + end, () -> {
+                Map<String, String> status = replica.readReplicaStatus();
+                return !status.get("Last_SQL_Error").isEmpty() || SourceServer.hasReached(status, end);
+            });
+
+            assertThat(replica.readReplicaStatus().get("Last_SQL_Error"))
+                    .as("the replica's error")
+                    .isEmpty();
+        }
+    }
+}

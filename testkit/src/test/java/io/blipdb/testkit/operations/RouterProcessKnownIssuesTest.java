@@ -1,0 +1,128 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeScript;
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.fault.LocalRouters;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs of routed sessions that need a node's own heap or its shutdown. */
+class RouterProcessKnownIssuesTest {
+    private static final int UPLOAD_BYTES = 4 << 20;
+    private static final int MAX_PAUSE_COUNT = 30;
+
+    private final List<Connection> connections = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeConnections() throws SQLException {
+        for (Connection connection : connections) {
+            connection.abort(Runnable::run);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "move_closes_sessions_with_cached_statements", message = "the session.*Communications")
+    void sessionOutlivesAPauseWhileTheOtherNodesHaveNoRoomForItsStatements() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 3);
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.getNodes().forEach(node -> node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-Xmx300m")));
+            cluster.start();
+            routers.start();
+            Connection session = openConnection(routers.listClientEndpoints().getFirst());
+            prepareStatements(session, 20);
+            for (LocalNode node : cluster.getNodes()) {
+                Connection pool = openConnection(node.getMember().getSqlAddress());
+                assertThatThrownBy(() -> prepareStatements(pool, Integer.MAX_VALUE))
+                        .hasMessageContaining("that all sessions share");
+            }
+
+            for (int index = 0; index < MAX_PAUSE_COUNT; index++) {
+                List<LocalNode> paused = List.of(cluster.getNodes().get(index % 3));
+                Operator.sendSignal("STOP", paused);
+                Thread.sleep(1000);
+                Operator.sendSignal("CONT", paused);
+                assertThatCode(() -> executeSql(session, "SELECT 1"))
+                        .as("the session")
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "graceful_stop_closes_routed_upload", message = "the upload.*Communications")
+    void gracefulStopWaitsForAnUpload() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 1);
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.start();
+            routers.start();
+            ProcessHandle node = cluster.getNode("node1").findProcess().orElseThrow();
+            Connection session = openConnection(routers.listClientEndpoints().getFirst());
+            executeScript(session, "CREATE DATABASE shop; CREATE TABLE shop.ticket (document LONGBLOB)");
+            PreparedStatement insert = session.prepareStatement("INSERT INTO shop.ticket VALUES (?)");
+            insert.setBinaryStream(1, new InterruptedUpload(node));
+
+            assertThatCode(insert::execute).as("the upload").doesNotThrowAnyException();
+        }
+    }
+
+    /** Stops a node in the middle of its bytes, and continues after the exit or well within {@code drain_timeout}. */
+    private static final class InterruptedUpload extends ByteArrayInputStream {
+        private final ProcessHandle node;
+        private boolean hasSignaled;
+
+        InterruptedUpload(ProcessHandle node) {
+            super(new byte[UPLOAD_BYTES]);
+            this.node = node;
+        }
+
+        @Override
+        public synchronized int read(byte[] buffer, int offset, int length) {
+            if (!hasSignaled && pos >= UPLOAD_BYTES / 2) {
+                hasSignaled = true;
+                // The first half is on its way to the node.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                node.destroy();
+                node.onExit().completeOnTimeout(node, 30, TimeUnit.SECONDS).join();
+            }
+            return super.read(buffer, offset, length);
+        }
+    }
+
+    private Connection openConnection(HostAndPort address) throws SQLException {
+        connections.add(DriverManager.getConnection(
+                "jdbc:mysql://" + address
+                        + "/?socketTimeout=60000&useServerPrepStmts=true&emulateUnsupportedPstmts=false",
+                "root",
+                Operator.ROOT_PASSWORD));
+        return connections.getLast();
+    }
+
+    private static void prepareStatements(Connection connection, int count) throws SQLException {
+        for (int index = 0; index < count; index++) {
+            connection.prepareStatement("DO " + index + ", '" + "x".repeat(10_000) + "'");
+        }
+    }
+}
