@@ -56,9 +56,8 @@ public final class OfflineRecovery {
 
     /** Fills the node's empty data directory from a backup, and returns the backup's seqno. */
     public static long restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
-        long seqno = readBackupPosition(backupDirectory).seqno();
         restoreData(config, layers -> layers.restoreStore(backupDirectory));
-        return seqno;
+        return readBackupPosition(backupDirectory).seqno();
     }
 
     /** Opens the part of {@code archives} that belongs to the cluster of a backup. */

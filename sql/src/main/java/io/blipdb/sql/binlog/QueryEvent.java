@@ -1,10 +1,11 @@
 package io.blipdb.sql.binlog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.shyiko.mysql.binlog.event.EventData;
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
-import io.blipdb.sql.parser.SqlText;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ public record QueryEvent(byte[] text, String database, int errorNumber, QuerySet
 
     /** Returns the text as UTF-8, which suits keywords, messages and the statements that the server itself composes. */
     public String decodeAsUtf8() {
-        return SqlText.decode(text, 0, text.length);
+        return new String(text, UTF_8);
     }
 
     /** Omits the text, which may contain a password. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.parser.SqlText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public final class SqlQuoting {
     private SqlQuoting() {}
 
     public static String quoteIdentifier(String identifier) {
-        return "`" + identifier.replace("`", "``") + "`";
+        return SqlText.quoteIdentifier(identifier);
     }
 
     /** Returns a parenthesized list. */

@@ -1,7 +1,7 @@
 package io.blipdb.sql.changestream;
 
 import io.blipdb.sql.catalog.CatalogKeys;
-import io.blipdb.sql.changestream.format.Dialect;
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.changestream.format.LogIdentity;
 import java.time.Duration;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.binder.table.ExpressionRules;
+import io.blipdb.sql.binder.table.ReplicatedValues;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
-import io.blipdb.sql.ddl.table.ExpressionRules;
-import io.blipdb.sql.ddl.table.ReplicatedValues;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.type.TypeKind;

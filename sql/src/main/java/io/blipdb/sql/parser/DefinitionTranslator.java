@@ -2,7 +2,6 @@ package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
 import io.blipdb.sql.parser.TokenCursor.TextRange;
@@ -96,7 +95,7 @@ final class DefinitionTranslator {
             return;
         }
         translateLargeObjectDefault(column);
-        String quotedName = SqlQuoting.quoteIdentifier(column.name());
+        String quotedName = SqlText.quoteIdentifier(column.name());
         if (type.name() == DataType.Name.JSON) {
             edits.add(new Edit(nameEnd, typeEnd, " LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin "));
             if (column.generatedAs() == null

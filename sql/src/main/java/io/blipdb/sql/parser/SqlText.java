@@ -46,6 +46,10 @@ public final class SqlText {
         return output.toByteArray();
     }
 
+    public static String quoteIdentifier(String identifier) {
+        return "`" + identifier.replace("`", "``") + "`";
+    }
+
     public static boolean hasRawBytes(String text) {
         for (int index = 0; index < text.length(); index++) {
             if (isRawByte(text, index)) {

@@ -5,6 +5,7 @@ import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 import static java.util.Objects.requireNonNull;
 
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.JsonValue;

@@ -3,6 +3,7 @@ package io.blipdb.sql.changestream.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.binlog.QueryEvent;
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.Temporals;

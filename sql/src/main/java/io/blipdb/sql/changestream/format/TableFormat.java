@@ -3,6 +3,7 @@ package io.blipdb.sql.changestream.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
 import java.util.Arrays;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.binder.DataTypes;
+import io.blipdb.sql.binder.table.ExpressionRules;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -177,6 +178,10 @@ public final class TableDraft {
                 collationVersion,
                 null,
                 source == null || Boolean.TRUE.equals(source.getDefinition().hasCurrentCaseMapping())));
+        table.getChecks().stream()
+                .filter(CheckConstraint::isDeclared)
+                .map(CheckConstraint::name)
+                .forEach(Identifiers::checkConstraintName);
         ExpressionRules.checkExpressions(table);
         ForeignKeyRules.checkChild(table);
         return table;

@@ -1,6 +1,5 @@
-package io.blipdb.sql.ddl.table;
+package io.blipdb.sql.binder.table;
 
-import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
@@ -22,7 +21,7 @@ public final class ExpressionRules {
 
     private ExpressionRules() {}
 
-    static void checkExpressions(Table table) {
+    public static void checkExpressions(Table table) {
         for (Column column : table.getColumns()) {
             String text = column.source().expression();
             if (text != null) {
@@ -80,7 +79,6 @@ public final class ExpressionRules {
     }
 
     private static void checkCondition(Table table, CheckConstraint check) {
-        Identifiers.checkConstraintName(check.name());
         for (String name : TableExpressions.findColumnNames(check.expression())) {
             int position = table.findColumnPosition(name);
             if (position < 0) {

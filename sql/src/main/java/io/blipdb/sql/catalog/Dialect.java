@@ -1,9 +1,9 @@
-package io.blipdb.sql.changestream.format;
+package io.blipdb.sql.catalog;
 
 import io.blipdb.sql.type.Collation;
 import java.util.Map;
 
-/** The kind of replica that a log is for. Other consumers read both. */
+/** The kind of replica that a binary log is for. Other consumers read both. */
 public enum Dialect {
     MYSQL,
     /** JSON is LONGTEXT, UUID and the address types are binary, and sessions have no {@code 0900} collation. */
@@ -16,7 +16,7 @@ public enum Dialect {
         return valueOf(globalVariables.getOrDefault("binlog_dialect", MYSQL.name()));
     }
 
-    int getCollationId(Collation collation) {
+    public int getCollationId(Collation collation) {
         boolean isKnown = this == MYSQL
                 ? !collation.getName().contains("_uca1400_")
                 : !collation.getName().contains("_0900_");

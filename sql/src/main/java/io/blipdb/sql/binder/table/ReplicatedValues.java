@@ -1,7 +1,6 @@
-package io.blipdb.sql.ddl.table;
+package io.blipdb.sql.binder.table;
 
 import io.blipdb.sql.binder.DataTypes;
-import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
