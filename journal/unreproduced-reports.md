@@ -11,8 +11,9 @@ Each of the README's known issues has a test. These reports have none. All attem
 | Moves in an overload [gave stock clients 1213 or skipped ids](router-verification.md) | The 52 routed client tests passed once on three nodes instead of one. They stay on one node, since a move may skip ids by design. |
 | Simulator seed 13713 [failed `Progress`](unconfirmed-members.md) | Seeds 13700 to 13759 pass. A seed replays only on its own commit. |
 | Short statements [got 1041 under saturation](peak-load.md) | A closed-loop on-sale with 1,200 connections on three nodes with 1 GiB heaps had no failed request in 20 s. |
-| A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | Only the existing simulations of partial cuts and loaded relays, which pass. |
-| One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. The replication scenarios cover every column type. |
+| A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | The simulations of partial cuts and of a loaded relay pass. No real network was tried. |
+| [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | Not run. In each, the values that the transaction read are current at its commit, and no history was found in which a client could tell. |
+| One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
 
 ## Latency
 
@@ -22,7 +23,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 |---|---|
 | 200 sorting reports [stall other clients](peak-load.md) for seconds | On a 1 GiB heap, a point read took up to 1.0 s, with no view change, and 133 reports got 1038. The README's limits state it. |
 | So did 100 clients with large row `IN` lists | With 10,000 pairs each on a 1 GiB heap, they got results or 1041, and the node stayed up. |
-| The direct clients of a [starved](long-faults.md) or [throttled](store-compaction.md) node wait for minutes | Not run again. The node is slow, and its answers are right. |
+| The direct clients of a [starved](long-faults.md) or [throttled](store-compaction.md) node wait for minutes | A node that ran 5% of the time for 30 s under the on-sale delayed requests by up to 30 s. None failed or was wrong. Throttling was not run again. |
 | 30,000 transactions a second are [not held](peak-load.md) | Not run again. The README's limits state it. |
 
 ## Without a reference

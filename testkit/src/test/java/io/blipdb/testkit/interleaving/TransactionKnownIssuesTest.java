@@ -141,6 +141,21 @@ class TransactionKnownIssuesTest {
                 .isZero();
     }
 
+    @Test
+    @ExpectedFailure(issue = "writer_reads_under_table_write_lock", message = "the read.*but was: 0")
+    void plainReadOfAnOpenWriterWaitsForATableWriteLock() {
+        cluster.executeScript(first, """
+                CREATE TABLE cart (id INT PRIMARY KEY);
+                SET transaction_isolation = 'REPEATABLE-READ';
+                BEGIN;
+                INSERT INTO cart VALUES (1)""");
+        cluster.executeScript(second, "LOCK TABLES seat WRITE");
+
+        assertThat(tryStatement(first, "SELECT * FROM seat").errorNumber())
+                .as("the read")
+                .isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
     private void createBookings() {
         cluster.executeScript(first, """
                 CREATE TABLE booking (id INT PRIMARY KEY, code INT);
