@@ -12,4 +12,7 @@ deletes all files, gives its consumers 1236, and starts a partial copy after a l
 **Test:** `BinaryLogSpaceTest`. A variant of the script starts a cluster that 56a8900f has left in the crash loop. It failed at first: the log had
 used the ballast's space too, so the store could not open. A node that starts without its margin now deletes the binary log first.
 
+An independent test of the fix found two regressions. With less than the margin free, starting a new copy purged an empty list of files, and the node exited at every start. And compaction may use half of the margin,
+so a `DROP TABLE` under a snapshot discarded a log of a few kilobytes. Within the margin, the log is now discarded only if it is larger than the free space.
+
 **Cost:** consumers of such a node need another node or a new snapshot. One `statvfs` pair for each write, not measured. Apply still waits when the capture of a huge deletion falls behind.

@@ -8,6 +8,8 @@
 
 **Same report:** a variable of a binary file keeps its bytes; a delimiter such as `0xFE` is that byte; NULL or a missing field for `TIMESTAMP NOT NULL` is the current time.
 
+An independent test of the fix found that it also refused a field that goes to an unused variable, and that a variable lacked its file's character set. The error now comes when the variable is read.
+
 **Test:** `LoadDataTest`, `MariaDbMigrationCheckTest`. The report had no script.
 
 **Cost:** files that loaded with damage are now refused, until `CHARACTER SET` names their encoding.

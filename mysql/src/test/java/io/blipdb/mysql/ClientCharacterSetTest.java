@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bytes that a client sends are stored as MySQL 8.4 stores them, whichever character sets it has chosen. */
 class ClientCharacterSetTest {
@@ -64,11 +65,12 @@ class ClientCharacterSetTest {
                 .containsExactly("C383C2A9,C3A9");
     }
 
-    @Test
-    void binaryDefaultHasTheBytesOfTheConnection() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"'%s'", "_binary'%s'"})
+    void binaryDefaultHasTheBytesOfTheConnection(String literal) throws Exception {
         executeRequest("SET NAMES latin1", 1);
 
-        executeRequest("CREATE TABLE tagged (tag VARBINARY(4) DEFAULT '" + decodeHex("E9") + "')", 1);
+        executeRequest("CREATE TABLE tagged (tag VARBINARY(4) DEFAULT " + literal.formatted(decodeHex("E9")) + ")", 1);
 
         executeRequest("INSERT INTO tagged VALUES ()", 1);
         assertThat(observer.queryRow("SELECT HEX(tag) FROM tagged")).containsExactly("E9");

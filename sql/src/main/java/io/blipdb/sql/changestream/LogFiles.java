@@ -10,6 +10,7 @@ import io.blipdb.sql.changestream.format.EventBuffer;
 import io.blipdb.sql.changestream.format.EventWriter;
 import io.blipdb.sql.changestream.format.LogIdentity;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The consecutive files of one log on this node. One thread appends; any may sync, purge and list. */
@@ -31,7 +33,7 @@ final class LogFiles implements Closeable {
 
     private static final int VOLUME_BYTES_PER_DEFAULT_LOG_BYTE = 20;
 
-    /** The log stays out of the margin that the store and the group's log have on the volume. */
+    /** The margin that the store and the group's log have on the volume. */
     private static final int VOLUME_BYTES_PER_RESERVED_BYTE = 16;
 
     private static final long MIN_RESERVED_BYTES = 32L << 20;
@@ -212,24 +214,28 @@ final class LogFiles implements Closeable {
         }
     }
 
-    /** Purges old files if the next write would use the volume's reserve, and throws if that is not enough. */
+    /** Purges old files if the log lacks space for the next write, and throws if that is not enough. */
     private void reserveSpace() throws IOException {
         if (!hasSpace(directory)) {
-            purgeFiles(Long.MAX_VALUE, Duration.ZERO);
+            if (!listFiles().isEmpty()) {
+                purgeFiles(Long.MAX_VALUE, Duration.ZERO);
+            }
             if (!hasSpace(directory)) {
-                throw new IOException(
-                        "only " + (directory.toFile().getUsableSpace() >> 20) + " MiB of disk space are free");
+                throw new IOException("only " + (directory.toFile().getUsableSpace() >> 20) + " MiB of disk space are free");
             }
         }
     }
 
-    /** Returns whether one more write to {@code directory} leaves the volume's reserve free. */
+    /**
+     * Returns whether the log in {@code directory} may grow by one write. Compaction uses part of the volume's reserve
+     * for a while, so within that the log may keep as much as remains free.
+     */
     static boolean hasSpace(Path directory) {
-        long reservedBytes = Math.clamp(
-                directory.toFile().getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE,
-                MIN_RESERVED_BYTES,
-                MAX_RESERVED_BYTES);
-        return directory.toFile().getUsableSpace() >= reservedBytes + MAX_WRITE_BYTES;
+        File volume = directory.toFile();
+        long reservedBytes = Math.clamp(volume.getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
+        long remainingBytes = volume.getUsableSpace() - MAX_WRITE_BYTES;
+        return remainingBytes >= reservedBytes
+                || remainingBytes >= Stream.ofNullable(volume.listFiles()).flatMap(Stream::of).mapToLong(File::length).sum();
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -32,6 +32,8 @@ public final class ClientText {
         int copiedOffset = 0;
         var lexer = new Lexer(sql, 0, options);
         TokenType type = lexer.scanToken();
+        // The expressions of a table's definition are bound in utf8mb4, whatever the connection uses.
+        boolean isDefinition = lexer.isKeyword("CREATE", "ALTER");
         while (type != TokenType.END) {
             int start = lexer.getStart();
             String introducer = type == TokenType.WORD ? findIntroducer(sql, start, lexer.getEnd()) : null;
@@ -41,7 +43,7 @@ public final class ClientText {
                 end = lexer.getEnd();
                 value.append(TokenValues.unquote(sql, lexer.getStart(), end, !options.noBackslashEscapes()));
             }
-            if (introducer != null && changesBytes(value.toString(), clientSet, connectionSet)) {
+            if (introducer != null && (changesBytes(value.toString(), clientSet, connectionSet) || (isDefinition && changesBytes(value.toString(), clientSet, CharacterSet.UTF8MB4)))) {
                 result.append(sql, copiedOffset, start)
                         .append(introducer)
                         .append(" X'")

@@ -85,6 +85,31 @@ class BinaryLogSpaceTest {
         }
     }
 
+    @Test
+    void smallLogSurvivesWhileOtherFilesUseTheMargin(@TempDir Path directory)
+            throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        LocalCluster cluster = Operator.createCluster(directory, 1);
+        LocalNode node = cluster.getNode("node1");
+        Path data = node.getConfig().dataDirectory();
+        try (var _ = new LoopVolume(directory.resolve("node1.img"), data, VOLUME_MEBIBYTES << 20);
+                cluster) {
+            cluster.start();
+            executeSql(node, "SET GLOBAL log_bin = ON");
+            BookingWriter.createTable(node);
+            executeSql(node, "INSERT INTO shop.bookings VALUES (7), (8)");
+            List<String> start = readLogEnd(node);
+            node.stop();
+            long fillerBytes = data.toFile().getUsableSpace() - (28L << 20);
+            SystemCommands.runCommand("fallocate", "--length", "" + fillerBytes, data.resolve("filler"));
+
+            cluster.start();
+            executeSql(node, "DELETE FROM shop.bookings WHERE id = 7");
+
+            assertThat(readEvents(0, node, start)).contains("DELETE FROM", "@1=7");
+        }
+    }
+
     private static List<String> readLogEnd(LocalNode node) throws Exception {
         return executeSql(node, "SHOW BINARY LOG STATUS");
     }

@@ -50,14 +50,17 @@ public record FileSource(
     public record ColumnTarget(ColumnWriter column) implements FieldTarget {}
 
     /** As an expression it is the field's text, whatever type the variable had when the statement was planned. */
-    public record VariableTarget(String name, SqlType type) implements FieldTarget, Expression {
-        public VariableTarget(String name, CharacterSet characterSet) {
-            this(name, characterSet == CharacterSet.BINARY ? SqlType.LONGBLOB : SqlType.LONGTEXT);
+    public record VariableTarget(String name, CharacterSet characterSet) implements FieldTarget, Expression {
+        @Override
+        public SqlType type() {
+            return characterSet == CharacterSet.BINARY
+                    ? SqlType.LONGBLOB
+                    : SqlType.LONGTEXT.withCollation(characterSet.getDefaultCollation());
         }
 
         @Override
         public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-            return context.getSession().getUserVariable(name).value();
+            return requireWellFormed(context.getSession().getUserVariable(name).value(), characterSet);
         }
     }
 
@@ -108,10 +111,11 @@ public record FileSource(
                 case ColumnTarget(ColumnWriter column) ->
                     row[column.getPosition()] =
                             present ? convertField(field, column, context) : replaceMissingField(column, context);
-                case VariableTarget(String name, SqlType type) ->
-                    context.getStatement()
-                            .getSession()
-                            .setUserVariable(name, new TypedValue(type, field == null ? null : decodeField(field)));
+                case VariableTarget variable -> {
+                    Object value = field == null ? null : decodeField(field);
+                    SqlType type = value instanceof byte[] ? SqlType.LONGBLOB : variable.type();
+                    context.getStatement().getSession().setUserVariable(variable.name(), new TypedValue(type, value));
+                }
             }
         }
     }
@@ -124,20 +128,23 @@ public record FileSource(
             return column.convertValue(field, SqlType.LONGTEXT, context);
         }
         Object value =
-                Conversions.isByteString(column.getColumn().type()) ? field.getBytes(ISO_8859_1) : decodeField(field);
+                Conversions.isByteString(column.getColumn().type()) ? field.getBytes(ISO_8859_1) : requireWellFormed(decodeField(field), characterSet);
         return column.convertValue(value, value instanceof byte[] ? SqlType.LONGBLOB : SqlType.LONGTEXT, context);
     }
 
-    /** Malformed text is an error although LOCAL implies IGNORE, under which a column would drop the rest of the field. */
+    /** Returns the bytes of {@code field} unless they are text. */
     private Object decodeField(String field) {
         byte[] bytes = field.getBytes(ISO_8859_1);
-        if (characterSet == CharacterSet.BINARY) {
-            return bytes;
-        }
-        if (characterSet != CharacterSet.LATIN1 && !Utf8.isWellFormed(bytes)) {
+        boolean isText = characterSet == CharacterSet.LATIN1 || (characterSet != CharacterSet.BINARY && Utf8.isWellFormed(bytes));
+        return isText ? characterSet.decode(bytes) : bytes;
+    }
+
+    /** Using malformed text is an error although LOCAL implies IGNORE, under which a column would drop the rest of it. */
+    private static @Nullable Object requireWellFormed(@Nullable Object value, CharacterSet characterSet) {
+        if (value instanceof byte[] bytes && characterSet != CharacterSet.BINARY) {
             throw characterSet.createMalformedTextError(bytes);
         }
-        return characterSet.decode(bytes);
+        return value;
     }
 
     private static @Nullable Object replaceMissingField(ColumnWriter writer, WriteContext context) {

@@ -43,6 +43,20 @@ class LoadDataTest {
     }
 
     @Test
+    void skippedFieldMayBeMalformed() throws IOException {
+        connection.execute(formatLoad("1\tcafé\n") + "(id, @skipped)");
+
+        assertThat(connection.query("SELECT id FROM t")).containsExactly("1");
+    }
+
+    @Test
+    void variableHasTheCharacterSetOfItsFile() throws IOException {
+        connection.execute(formatLoad("1\té\n") + "CHARACTER SET latin1 (id, @a) SET body = @a, name = @a");
+
+        assertThat(connection.queryRow("SELECT HEX(body), name FROM t")).isEqualTo("E9|é");
+    }
+
+    @Test
     void variableOfABinaryFileKeepsItsBytes() throws IOException {
         connection.execute(formatLoad("1\tÿé\n") + "CHARACTER SET binary (id, @a) SET body = @a");
 
