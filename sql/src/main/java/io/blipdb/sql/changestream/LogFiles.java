@@ -221,7 +221,8 @@ final class LogFiles implements Closeable {
                 purgeFiles(Long.MAX_VALUE, Duration.ZERO);
             }
             if (!hasSpace(directory)) {
-                throw new IOException("only " + (directory.toFile().getUsableSpace() >> 20) + " MiB of disk space are free");
+                throw new IOException(
+                        "only " + (directory.toFile().getUsableSpace() >> 20) + " MiB of disk space are free");
             }
         }
     }
@@ -232,10 +233,15 @@ final class LogFiles implements Closeable {
      */
     static boolean hasSpace(Path directory) {
         File volume = directory.toFile();
-        long reservedBytes = Math.clamp(volume.getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
+        long reservedBytes = Math.clamp(
+                volume.getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
         long remainingBytes = volume.getUsableSpace() - MAX_WRITE_BYTES;
         return remainingBytes >= reservedBytes
-                || remainingBytes >= Stream.ofNullable(volume.listFiles()).flatMap(Stream::of).mapToLong(File::length).sum();
+                || remainingBytes
+                        >= Stream.ofNullable(volume.listFiles())
+                                .flatMap(Stream::of)
+                                .mapToLong(File::length)
+                                .sum();
     }
 
     @SuppressWarnings("ReferenceEquality")

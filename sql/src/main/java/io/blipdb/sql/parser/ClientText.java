@@ -43,7 +43,9 @@ public final class ClientText {
                 end = lexer.getEnd();
                 value.append(TokenValues.unquote(sql, lexer.getStart(), end, !options.noBackslashEscapes()));
             }
-            if (introducer != null && (changesBytes(value.toString(), clientSet, connectionSet) || (isDefinition && changesBytes(value.toString(), clientSet, CharacterSet.UTF8MB4)))) {
+            if (introducer != null
+                    && (changesBytes(value.toString(), clientSet, connectionSet)
+                            || (isDefinition && changesBytes(value.toString(), clientSet, CharacterSet.UTF8MB4)))) {
                 result.append(sql, copiedOffset, start)
                         .append(introducer)
                         .append(" X'")

@@ -86,8 +86,7 @@ class BinaryLogSpaceTest {
     }
 
     @Test
-    void smallLogSurvivesWhileOtherFilesUseTheMargin(@TempDir Path directory)
-            throws Exception {
+    void smallLogSurvivesWhileOtherFilesUseTheMargin(@TempDir Path directory) throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         LocalCluster cluster = Operator.createCluster(directory, 1);
         LocalNode node = cluster.getNode("node1");

@@ -127,15 +127,17 @@ public record FileSource(
         if (field == null || CharMatcher.ascii().matchesAllOf(field)) {
             return column.convertValue(field, SqlType.LONGTEXT, context);
         }
-        Object value =
-                Conversions.isByteString(column.getColumn().type()) ? field.getBytes(ISO_8859_1) : requireWellFormed(decodeField(field), characterSet);
+        Object value = Conversions.isByteString(column.getColumn().type())
+                ? field.getBytes(ISO_8859_1)
+                : requireWellFormed(decodeField(field), characterSet);
         return column.convertValue(value, value instanceof byte[] ? SqlType.LONGBLOB : SqlType.LONGTEXT, context);
     }
 
     /** Returns the bytes of {@code field} unless they are text. */
     private Object decodeField(String field) {
         byte[] bytes = field.getBytes(ISO_8859_1);
-        boolean isText = characterSet == CharacterSet.LATIN1 || (characterSet != CharacterSet.BINARY && Utf8.isWellFormed(bytes));
+        boolean isText = characterSet == CharacterSet.LATIN1
+                || (characterSet != CharacterSet.BINARY && Utf8.isWellFormed(bytes));
         return isText ? characterSet.decode(bytes) : bytes;
     }
 
