@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class LoginVerifier {
     private static final int BARRIER_TIMEOUT_MILLIS = 100;
 
+    /** An unconfirmed session cannot move, so this outlasts an election. A router takes a login off a cut-off node itself. */
+    private static final int ROUTED_BARRIER_TIMEOUT_MILLIS = 3000;
+
     private final Session session;
     private final SqlEngine engine;
     private final Client client;
@@ -34,7 +37,8 @@ final class LoginVerifier {
     CompletableFuture<Login.Result> verifyLogin(Login login) {
         CompletableFuture<Boolean> barrier =
                 engine.getLocalCatalog().refresh(client.getEventLoop()).handle((_, failure) -> failure == null);
-        client.getEventLoop().schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        int timeoutMillis = session.getMigration().isRouted() ? ROUTED_BARRIER_TIMEOUT_MILLIS : BARRIER_TIMEOUT_MILLIS;
+        client.getEventLoop().schedule(() -> barrier.complete(false), timeoutMillis, TimeUnit.MILLISECONDS);
         return barrier.thenCompose(isCurrent -> {
             setUnconfirmedLogin(isCurrent ? null : login);
             return verifyLocally(login);
