@@ -291,6 +291,10 @@ public interface Transaction extends AutoCloseable {
     /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. It precedes the first statement. */
     CompletableFuture<@Nullable Void> takeOverLocks();
 
+    /** Like {@link #takeOverLocks}, for locks that no client relies on, so their loss is no failure. Null if there are none. */
+    @Nullable
+    CompletableFuture<@Nullable Void> adoptLocks();
+
     /** Rolls back, cancels a pending wait, and releases snapshot and locks. No effect after {@link #commit()}. */
     @Override
     void close();

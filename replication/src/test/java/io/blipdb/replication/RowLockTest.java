@@ -630,6 +630,23 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void requestOfAnEarlierAttemptThatFollowsTheTakeoverLeavesNoLock() {
+        Transaction original = beginAttempt(1, 0);
+        cluster.executeStatement(original, lockRow(2, LockMode.EXCLUSIVE));
+        Transaction moved = beginAttempt(0, 1);
+        CompletableFuture<Void> takeover = moved.takeOverLocks();
+        cluster.startStatement(original, lockRow(1, LockMode.EXCLUSIVE));
+        original.prepareMove();
+        original.close();
+        cluster.awaitSuccess(takeover);
+
+        CompletableFuture<Void> repetition = cluster.startStatement(moved, lockRow(1, LockMode.EXCLUSIVE));
+        cluster.advanceTime(Duration.ofMillis(100));
+
+        assertThat(repetition).isCompleted();
+    }
+
+    @Test
     void heartbeatThatArrivesOutOfOrderRevokesNothing() {
         Transaction first = executeOn(0, incrementRow(2));
         List<byte[]> earlyMessages = new ArrayList<>();

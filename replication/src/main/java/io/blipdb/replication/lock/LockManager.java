@@ -6,6 +6,8 @@ import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.LockWait;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
@@ -179,12 +181,18 @@ public final class LockManager {
     }
 
     public CompletableFuture<@Nullable Void> takeOverLocks(LockOwner owner) {
-        return sendRequest(
-                owner,
-                List.of(),
-                id -> new LockCommand.TakeOver(owner.id, id, owner.identity),
-                LockPurpose.EXCLUSION,
-                Long.MAX_VALUE);
+        return sendTakeover(owner, LockPurpose.EXCLUSION);
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#adoptLocks}. */
+    public @Nullable CompletableFuture<@Nullable Void> adoptLocks(LockOwner owner) {
+        if (!table.hasEarlierAttempt(owner.identity)) {
+            return null;
+        }
+        return sendTakeover(owner, LockPurpose.PROGRESS).exceptionallyCompose(failure ->
+                failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_LOST
+                        ? CompletableFuture.<@Nullable Void>completedFuture(null)
+                        : CompletableFuture.<@Nullable Void>failedFuture(failure));
     }
 
     public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
@@ -351,11 +359,12 @@ public final class LockManager {
         }
     }
 
+    /** A request that follows the takeover in the log gets locks for the earlier attempt, which nobody takes over. */
     private void releaseUnmovedLocks(CompletionBatch completions) {
         for (var entries = movingOwners.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<LockOwner, Long> entry = entries.next();
-            if (!takeoverTimer.hasExpired(entry.getValue())) {
-                return;
+            if (!takeoverTimer.hasExpired(entry.getValue()) && !table.isSuperseded(entry.getKey().id)) {
+                continue;
             }
             if (!entry.getKey().isEnded) {
                 requests.endTransaction(entry.getKey(), true, completions);
@@ -405,6 +414,11 @@ public final class LockManager {
 
     private boolean isBlocked(LockOwner owner, Access access) {
         return table.hasConflict(owner.id, access) && !isHeld(owner, access);
+    }
+
+    private CompletableFuture<@Nullable Void> sendTakeover(LockOwner owner, LockPurpose purpose) {
+        return sendRequest(
+                owner, List.of(), id -> new LockCommand.TakeOver(owner.id, id, owner.identity), purpose, Long.MAX_VALUE);
     }
 
     /** The request follows the conversion of the implicit locks on {@code keys}. */

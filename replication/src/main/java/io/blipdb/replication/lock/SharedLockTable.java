@@ -46,6 +46,22 @@ final class SharedLockTable {
         });
     }
 
+    /** Returns whether an attempt before {@code identity} holds locks that it can take over. */
+    boolean hasEarlierAttempt(OwnerIdentity identity) {
+        return readOptimistically(current -> {
+            LockHolder latest = current.findLatestAttempt(identity);
+            return latest != null && latest.hasMovableLocks() && latest.identity.precedes(identity);
+        });
+    }
+
+    /** Returns whether the transaction is a holder whose locks no later attempt would take over. */
+    boolean isSuperseded(long transactionId) {
+        return readOptimistically(current -> {
+            LockHolder holder = current.findHolder(transactionId);
+            return holder != null && !holder.equals(current.findLatestAttempt(holder.identity));
+        });
+    }
+
     boolean isEmpty() {
         return readOptimistically(LockTable::isEmpty);
     }

@@ -588,6 +588,11 @@ public final class ReplicatedTransaction implements Transaction {
         return services.locks().takeOverLocks(settings.getLockOwner());
     }
 
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> adoptLocks() {
+        return settings.hasLockOwner() ? services.locks().adoptLocks(settings.getLockOwner()) : null;
+    }
+
     private void discardState() {
         ended = true;
         snapshot.closeCursors();

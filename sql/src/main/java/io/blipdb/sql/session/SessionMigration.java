@@ -32,8 +32,10 @@ public final class SessionMigration {
     private @Nullable RequestReplay requestReplay;
     private volatile int moveCount;
     private volatile boolean isRouted;
+    private volatile boolean isCopy;
     private boolean isMoving;
     private boolean expectsRowLocks;
+    private boolean hasResponded;
 
     /** Whether the router may have been told of row locks, which the session's next node would then take over. */
     private boolean hasReportedRowLocks;
@@ -147,12 +149,15 @@ public final class SessionMigration {
     /** Like {@link #importSettings}, but the connection's earlier session is unaffected until {@link #promoteCopy}. */
     public void importCopy(
             byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        isCopy = true;
         moveCount = newMoveCount;
         loadSettings(encodedSettings, CompletableFuture::completedFuture, resultHandler, errorHandler);
     }
 
     /** Completes the move of an {@link #importCopy}, and keeps the transaction that has been replayed since. */
     public void promoteCopy(byte[] latestSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        isCopy = false;
+        prepareTransaction(session.getState().getTransaction());
         if (tryReplaceEarlierSession(errorHandler)) {
             finishImport(
                     takeOverNamedLocks(SessionSettings.decode(latestSettings)), _ -> resultHandler.run(), errorHandler);
@@ -178,6 +183,10 @@ public final class SessionMigration {
      * transaction, so nobody would take over the row locks that it has got here.
      */
     public void recordResponse(BooleanSupplier isFenced) {
+        if (!hasResponded) {
+            hasResponded = true;
+            prepareTransaction(session.getState().getTransaction());
+        }
         hasReportedRowLocks = session.getState().getTransaction().holdsRowLocks()
                 && (hasReportedRowLocks || !isFenced.getAsBoolean());
     }
@@ -216,6 +225,11 @@ public final class SessionMigration {
         return isRouted;
     }
 
+    /** Returns whether the session is between {@link #importCopy} and {@link #promoteCopy}. Any thread may call it. */
+    boolean isCopy() {
+        return isCopy;
+    }
+
     int getMoveCount() {
         return moveCount;
     }
@@ -232,6 +246,8 @@ public final class SessionMigration {
     void prepareTransaction(SessionTransaction transaction) {
         if (isRouted) {
             transaction.setMoveCount(moveCount);
+            transaction.setCopy(isCopy);
+            transaction.setAdoptsLocks(moveCount > 0 && !isCopy && !hasResponded);
         }
     }
 

@@ -70,11 +70,15 @@ final class SessionRegistry {
         sessions.putIfAbsent(session.getId(), session);
     }
 
-    /** Closes the session that the connection had here before. Returns false if that is from a later move, or after KILL. */
+    /**
+     * Closes the session that the connection had here before. Returns false if that is from a later move, or after KILL. A
+     * copy is no move until its promotion, so it neither refuses {@code session} nor is closed.
+     */
     boolean tryReplaceEarlierSession(Session session) {
         Session previous;
         synchronized (this) {
-            previous = sessions.get(session.getId());
+            Session registered = sessions.get(session.getId());
+            previous = registered == null || registered.getMigration().isCopy() ? null : registered;
             boolean hasMovedAgain = previous != null
                     && previous.getMigration().getMoveCount()
                             > session.getMigration().getMoveCount();

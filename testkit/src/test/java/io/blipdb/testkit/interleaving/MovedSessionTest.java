@@ -3,6 +3,8 @@ package io.blipdb.testkit.interleaving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.session.Session;
+import io.blipdb.sql.type.codec.ByteWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,64 @@ class MovedSessionTest {
             assertThat(queryValue(successor, "SELECT RELEASE_LOCK('job')")).isEqualTo("1");
             holder = successor;
         }
+    }
+
+    /** The router has two channels to a node, so a later probe can reach the node before the session does. */
+    @Test
+    void laterProbeOnTheSameNodeRefusesNoSession() {
+        byte[] settings = session.getMigration().exportSettings();
+        SimulatedConnection probe = reopenRoutedConnection(1);
+        assertThat(cluster.awaitResult(probe.importCopy(settings, 2))).isZero();
+
+        SimulatedConnection moved = reopenRoutedConnection(1);
+        assertThat(resumeSession(moved, settings)).isZero();
+        assertThat(queryValue(moved, "SELECT 1")).isEqualTo("1");
+        assertThat(probe.isDisconnected()).isFalse();
+
+        assertThat(cluster.awaitResult(probe.promoteCopy(settings))).isZero();
+        assertThat(resumeSession(reopenRoutedConnection(1), settings)).isEqualTo(1317);
+        assertThat(moved.isDisconnected()).isTrue();
+    }
+
+    @Test
+    void probeTakesNoRowLockFromItsSession() {
+        cluster.executeScript(original, """
+                CREATE DATABASE test; USE test;
+                CREATE TABLE stock (id INT PRIMARY KEY, amount INT); INSERT INTO stock VALUES (1, 0), (2, 0)""");
+        String read = "SELECT amount FROM test.stock WHERE id = 1";
+        provokeUpdateLocks(read, "UPDATE test.stock SET amount = amount + 1 WHERE id = 1");
+        byte[] settings = session.getMigration().exportSettings();
+        SimulatedConnection moved = reopenRoutedConnection(0);
+        assertThat(resumeSession(moved, settings)).isZero();
+        cluster.executeStatement(moved, "BEGIN");
+        var status = new ByteWriter(0);
+        moved.getSession().getMigration().exportStatus(status);
+        cluster.executeStatement(moved, "SELECT amount FROM stock WHERE id = 2 FOR UPDATE");
+
+        SimulatedConnection probe = reopenRoutedConnection(1);
+        assertThat(cluster.awaitResult(probe.importCopy(settings, 2))).isZero();
+        probe.getSession().getMigration().importStatus(status.toByteArray());
+        cluster.executeStatement(probe, read);
+
+        assertThat(cluster.awaitResult(moved.submitStatement("COMMIT")).errorNumber()).isZero();
+    }
+
+    /** Lets transactions on node 1 conflict until that node takes an update lock for {@code read}. */
+    private void provokeUpdateLocks(String read, String write) {
+        List<SimulatedConnection> writers = List.of(cluster.openConnection(1), cluster.openConnection(1));
+        for (int round = 0; round < 10; round++) {
+            writers.forEach(writer -> cluster.executeScript(writer, "BEGIN; " + read));
+            for (SimulatedConnection writer : writers) {
+                cluster.awaitResult(writer.submitStatement(write));
+                cluster.awaitResult(writer.submitStatement("COMMIT"));
+            }
+        }
+    }
+
+    private SimulatedConnection reopenRoutedConnection(int nodeId) {
+        SimulatedConnection connection = cluster.reopenConnection(nodeId, session.getId());
+        connection.getSession().getMigration().allowMoves();
+        return connection;
     }
 
     private String queryValue(SimulatedConnection connection, String sql) {

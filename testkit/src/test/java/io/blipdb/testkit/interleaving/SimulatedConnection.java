@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -60,13 +62,21 @@ final class SimulatedConnection implements Client {
 
     /** Resumes a moved session. The result is the error number, or 0. */
     CompletableFuture<Integer> importSettings(byte[] settings, int moveCount) {
+        return runImport((onResult, onError) -> session.getMigration().importSettings(settings, moveCount, onResult, onError));
+    }
+
+    /** Like {@link #importSettings}, for a router's probe. */
+    CompletableFuture<Integer> importCopy(byte[] settings, int moveCount) {
+        return runImport((onResult, onError) -> session.getMigration().importCopy(settings, moveCount, onResult, onError));
+    }
+
+    CompletableFuture<Integer> promoteCopy(byte[] settings) {
+        return runImport((onResult, onError) -> session.getMigration().promoteCopy(settings, onResult, onError));
+    }
+
+    private static CompletableFuture<Integer> runImport(BiConsumer<Runnable, Consumer<SqlException>> importer) {
         var errorNumber = new CompletableFuture<Integer>();
-        session.getMigration()
-                .importSettings(
-                        settings,
-                        moveCount,
-                        () -> errorNumber.complete(0),
-                        error -> errorNumber.complete(error.getCode().getNumber()));
+        importer.accept(() -> errorNumber.complete(0), error -> errorNumber.complete(error.getCode().getNumber()));
         return errorNumber;
     }
 

@@ -66,6 +66,8 @@ public final class SessionTransaction {
 
     private int moveCount = NEVER_MOVES;
     private boolean isTakeoverPending;
+    private boolean isCopy;
+    private boolean adoptsLocks;
     private @Nullable TransactionCharacteristics characteristics;
     private @Nullable TransactionCharacteristics nextCharacteristics;
 
@@ -111,6 +113,16 @@ public final class SessionTransaction {
     /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
     public void setMoveCount(int moveCount) {
         this.moveCount = moveCount;
+    }
+
+    /** A copy runs beside the session that it may replace. It takes no update lock, which would take over that one's locks. */
+    public void setCopy(boolean isCopy) {
+        this.isCopy = isCopy;
+    }
+
+    /** Makes statements first take over the locks that an earlier attempt has got for a response that was lost. */
+    public void setAdoptsLocks(boolean adoptsLocks) {
+        this.adoptsLocks = adoptsLocks;
     }
 
     /** Makes the next statement that touches data take over the locks of an earlier attempt, or fail with LOCK_LOST. */
@@ -203,17 +215,16 @@ public final class SessionTransaction {
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
     public CompletableFuture<?> beginStatement(boolean isQuery) {
         Transaction prepared = prepareTransaction(isQuery);
-        if (!isTakeoverPending) {
-            return prepared.beginStatement();
-        }
+        CompletableFuture<?> takeover = isTakeoverPending ? prepared.takeOverLocks() : adoptsLocks ? prepared.adoptLocks() : null;
         isTakeoverPending = false;
-        return prepared.takeOverLocks().thenCompose(_ -> prepared.beginStatement());
+        return takeover == null ? prepared.beginStatement() : takeover.thenCompose(_ -> prepared.beginStatement());
     }
 
     /** See {@link Transaction#tryBeginLockingStatement}. */
     public boolean tryBeginLockingStatement() {
         return !isAutocommitted()
                 && !isTakeoverPending
+                && !adoptsLocks
                 && prepareTransaction(false).tryBeginLockingStatement();
     }
 
@@ -234,7 +245,7 @@ public final class SessionTransaction {
             if (isQuery && isAutocommitted()) {
                 transaction.declareSingleQuery();
             } else {
-                transaction.setUpdateLocksAllowed(!characteristics.readOnly());
+                transaction.setUpdateLocksAllowed(!characteristics.readOnly() && !isCopy);
             }
         }
         transaction.setLockWaitTimeout(variables.getStatementSettings().lockWaitTimeout());

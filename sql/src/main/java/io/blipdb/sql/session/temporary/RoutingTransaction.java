@@ -302,6 +302,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public @Nullable CompletableFuture<@Nullable Void> adoptLocks() {
+        return replicated.adoptLocks();
+    }
+
+    @Override
     public void close() {
         replicated.close();
         if (!store.isCommitPending()) {
