@@ -189,10 +189,11 @@ public final class LockManager {
         if (!table.hasEarlierAttempt(owner.identity)) {
             return null;
         }
-        return sendTakeover(owner, LockPurpose.PROGRESS).exceptionallyCompose(failure ->
-                failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_LOST
-                        ? CompletableFuture.<@Nullable Void>completedFuture(null)
-                        : CompletableFuture.<@Nullable Void>failedFuture(failure));
+        return sendTakeover(owner, LockPurpose.PROGRESS)
+                .exceptionallyCompose(failure ->
+                        failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_LOST
+                                ? CompletableFuture.<@Nullable Void>completedFuture(null)
+                                : CompletableFuture.<@Nullable Void>failedFuture(failure));
     }
 
     public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
@@ -418,7 +419,11 @@ public final class LockManager {
 
     private CompletableFuture<@Nullable Void> sendTakeover(LockOwner owner, LockPurpose purpose) {
         return sendRequest(
-                owner, List.of(), id -> new LockCommand.TakeOver(owner.id, id, owner.identity), purpose, Long.MAX_VALUE);
+                owner,
+                List.of(),
+                id -> new LockCommand.TakeOver(owner.id, id, owner.identity),
+                purpose,
+                Long.MAX_VALUE);
     }
 
     /** The request follows the conversion of the implicit locks on {@code keys}. */

@@ -40,6 +40,7 @@ final class NodeChannel implements FrameListener {
     private int lastStreamId;
     private boolean isRetired;
     private boolean isLagging;
+    private long lagStartNanos;
 
     NodeChannel(RouterCore router, NodeAddress node, Dialer dialer) {
         this.router = router;
@@ -100,7 +101,15 @@ final class NodeChannel implements FrameListener {
         return isLagging || !health.isPrimary();
     }
 
+    /** Like {@link #isFailing}, but a lag counts only once it has lasted for {@code minLagNanos}. */
+    boolean hasFailedFor(long minLagNanos) {
+        return !health.isPrimary() || (isLagging && router.getNowNanos() - lagStartNanos >= minLagNanos);
+    }
+
     void setLagging(boolean lagging) {
+        if (!isLagging) {
+            lagStartNanos = router.getNowNanos();
+        }
         isLagging = lagging;
     }
 

@@ -23,6 +23,12 @@ public final class RoutedSession {
     /** How long an active session stays before balancing considers it again. */
     static final long BALANCING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** How long a request that has moved once tolerates a lagging channel. It doubles with each further move. */
+    private static final long LAG_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Well below the default eviction timeout, within which a session has to take over its locks. */
+    private static final long MAX_LAG_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private enum Phase {
         /** The client has received nothing. */
         UNGREETED,
@@ -50,6 +56,9 @@ public final class RoutedSession {
     private long nextBalancingNanos;
     private long waitStartNanos;
     private boolean isAwaitingFence;
+
+    /** Each move starts the request and its replay again, so without a backoff short pauses could starve it. */
+    private long lagToleranceNanos;
 
     /**
      * Tests on another node whether a read-only transaction would see the same. If so, it becomes the next stream, since
@@ -139,6 +148,9 @@ public final class RoutedSession {
 
     /** Called at each tick while the channel of {@code source} is unhealthy and another one is healthy. */
     void onChannelFailing(Stream source) {
+        if (!source.channel().hasFailedFor(lagToleranceNanos)) {
+            return;
+        }
         if (source.equals(probe)) {
             // Once the session has left its stream, only the probe has a snapshot that matches.
             if (stream != null) {
@@ -315,6 +327,7 @@ public final class RoutedSession {
 
     private void applyProgress(Progress progress, ByteBuf output) {
         image.applyProgress(progress, request);
+        lagToleranceNanos = 0;
         hasProbed = false;
         if (!tryWriteOutput(output)) {
             return;
@@ -378,6 +391,9 @@ public final class RoutedSession {
             return;
         }
         router.countEvent(reason);
+        if (phase != Phase.IDLE) {
+            lagToleranceNanos = Math.clamp(2 * lagToleranceNanos, LAG_TOLERANCE_NANOS, MAX_LAG_TOLERANCE_NANOS);
+        }
         isAwaitingFence = phase == Phase.REPEATABLE;
         detachStream(stream, FrameType.ABANDON, isAwaitingFence);
         if (isAwaitingFence) {

@@ -107,7 +107,8 @@ class MovedSessionTest {
         probe.getSession().getMigration().importStatus(status.toByteArray());
         cluster.executeStatement(probe, read);
 
-        assertThat(cluster.awaitResult(moved.submitStatement("COMMIT")).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(moved.submitStatement("COMMIT")).errorNumber())
+                .isZero();
     }
 
     /** Lets transactions on node 1 conflict until that node takes an update lock for {@code read}. */

@@ -62,12 +62,14 @@ final class SimulatedConnection implements Client {
 
     /** Resumes a moved session. The result is the error number, or 0. */
     CompletableFuture<Integer> importSettings(byte[] settings, int moveCount) {
-        return runImport((onResult, onError) -> session.getMigration().importSettings(settings, moveCount, onResult, onError));
+        return runImport(
+                (onResult, onError) -> session.getMigration().importSettings(settings, moveCount, onResult, onError));
     }
 
     /** Like {@link #importSettings}, for a router's probe. */
     CompletableFuture<Integer> importCopy(byte[] settings, int moveCount) {
-        return runImport((onResult, onError) -> session.getMigration().importCopy(settings, moveCount, onResult, onError));
+        return runImport(
+                (onResult, onError) -> session.getMigration().importCopy(settings, moveCount, onResult, onError));
     }
 
     CompletableFuture<Integer> promoteCopy(byte[] settings) {
@@ -76,7 +78,9 @@ final class SimulatedConnection implements Client {
 
     private static CompletableFuture<Integer> runImport(BiConsumer<Runnable, Consumer<SqlException>> importer) {
         var errorNumber = new CompletableFuture<Integer>();
-        importer.accept(() -> errorNumber.complete(0), error -> errorNumber.complete(error.getCode().getNumber()));
+        importer.accept(
+                () -> errorNumber.complete(0),
+                error -> errorNumber.complete(error.getCode().getNumber()));
         return errorNumber;
     }
 

@@ -91,20 +91,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    /** Each node pauses for 150 ms in 2 s, so a direct connection would have its answer after about 3 s. */
-    @Test
-    @ExpectedFailure(issue = "repeated_moves_starve_transaction", message = "answered within 20 s")
-    void longRequestIsAnsweredWhileTheNodesPauseInTurn() {
-        router.executeRequest(router.openClient(), "BEGIN; SELECT * FROM shop.seat FOR UPDATE");
-        CompletableFuture<Response> update = ScriptedRouter.sendCommand(
-                router.openClient(), COM_QUERY, "SET innodb_lock_wait_timeout = 3; UPDATE shop.seat SET price = 0");
-        for (int index = 0; index < 31 && !update.isDone(); index++) {
-            router.pauseNode(index % NODE_COUNT, Duration.ofMillis(150));
-        }
-
-        assertThat(update.isDone()).as("answered within 20 s").isTrue();
-    }
-
     /** The blip brings more sessions to one node than the 1,000 that it admits, and idle ones never leave. */
     @Test
     @ExpectedFailure(issue = "blip_causes_too_many_connections", message = "the logins after the blip.*1040")

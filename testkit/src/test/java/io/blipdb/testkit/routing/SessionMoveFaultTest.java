@@ -4,12 +4,15 @@ import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,50 @@ class SessionMoveFaultTest {
     }
 
     @Test
+    void repeatedRequestTakesOverTheRowLockOfALateResponse() {
+        router.executeRequest(client, "BEGIN");
+        String query = "SELECT id FROM test.job WHERE id = 1 FOR UPDATE SKIP LOCKED";
+
+        assertThat(router.sendWithLateResponse(client, findClientNodeId(), SimulatedClient.COM_QUERY, query))
+                .isZero();
+        assertThat(router.executeRequest(client, query + "; COMMIT")).containsExactly("1");
+        assertThat(router.executeRequest(router.openClient(), "BEGIN; " + query))
+                .containsExactly("1");
+    }
+
+    @Test
+    void sessionThatLoggedInDuringABlipOutlivesItsNode() {
+        client.disconnect();
+        for (int nodeId : List.of(1, 2)) {
+            scheduler.scheduleAfter(
+                    BLIP_DURATION.toNanos(),
+                    ProcessFaults.pauseNode(cluster.getNodes().getNode(nodeId)));
+        }
+        SimulatedClient newClient = router.openClient();
+        cluster.runFor(BLIP_DURATION.multipliedBy(2));
+        router.executeRequest(newClient, "BEGIN; INSERT INTO test.job VALUES (2, 0)");
+
+        cluster.getNodes().getNode(findClientNodeId()).kill();
+
+        assertThat(router.tryRequest(newClient, "COMMIT").errorNumber()).isZero();
+    }
+
+    /** Each node pauses for 150 ms in 2 s, so a direct connection would have its answer after about 3 s. */
+    @Test
+    void longRequestIsAnsweredWhileTheNodesPauseInTurn() {
+        router.executeRequest(router.openClient(), "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> update = ScriptedRouter.sendCommand(
+                router.openClient(),
+                SimulatedClient.COM_QUERY,
+                "SET innodb_lock_wait_timeout = 3; UPDATE test.job SET status = 0");
+        for (int index = 0; index < 31 && !update.isDone(); index++) {
+            router.pauseNode(index % MEMBER_COUNT, Duration.ofMillis(150));
+        }
+
+        assertThat(update.isDone()).as("answered within 20 s").isTrue();
+    }
+
+    @Test
     @ExpectedFailure(issue = "transaction_pinned_after_external_effect", message = "the outcome of COMMIT")
     void idleTransactionAfterAnExternalEffectOutlivesItsNode() {
         router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); SET GLOBAL long_query_time = 5");
@@ -112,7 +159,7 @@ class SessionMoveFaultTest {
                 .isIn(0, 1213);
     }
 
-    /** {@code client} must be the only one. */
+    /** The router must have only one client. */
     private int findClientNodeId() {
         cluster.waitUntil(() -> cluster.countConnections() == 1, () -> "the nodes hold one session");
         return IntStream.range(0, MEMBER_COUNT)

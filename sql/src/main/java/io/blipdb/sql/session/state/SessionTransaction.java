@@ -215,7 +215,8 @@ public final class SessionTransaction {
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
     public CompletableFuture<?> beginStatement(boolean isQuery) {
         Transaction prepared = prepareTransaction(isQuery);
-        CompletableFuture<?> takeover = isTakeoverPending ? prepared.takeOverLocks() : adoptsLocks ? prepared.adoptLocks() : null;
+        CompletableFuture<?> takeover =
+                isTakeoverPending ? prepared.takeOverLocks() : adoptsLocks ? prepared.adoptLocks() : null;
         isTakeoverPending = false;
         return takeover == null ? prepared.beginStatement() : takeover.thenCompose(_ -> prepared.beginStatement());
     }
