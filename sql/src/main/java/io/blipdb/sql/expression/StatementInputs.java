@@ -31,7 +31,9 @@ public final class StatementInputs {
         GENERATED_IDS,
         SEQUENCE_VALUE,
         /** The result of GET_LOCK. Nodes know it from cluster version 4. */
-        NAMED_LOCK
+        NAMED_LOCK,
+        /** The connection id of the holder of a named lock, or 0. Nodes know it from cluster version 4. */
+        NAMED_LOCK_OWNER
     }
 
     /**

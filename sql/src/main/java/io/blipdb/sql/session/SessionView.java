@@ -130,9 +130,8 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         if (context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4) {
             context.beginExternalEffect();
         }
-        long nameHash = Hashing.sha256().hashUnencodedChars(name).asLong();
         long result = context.getInputs()
-                .getValue(new StatementInputs.Source(StatementInputs.Kind.NAMED_LOCK, nameHash, 1), Long.class, () -> {
+                .getValue(createLockSource(StatementInputs.Kind.NAMED_LOCK, name), Long.class, () -> {
                     context.pinRequest();
                     context.preventRepetition();
                     context.confirmLogin();
@@ -156,11 +155,27 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         return session.getUserLocks().releaseAllLocks();
     }
 
+    /** A moved session holds all its locks throughout its replay, so only the record shows when it had acquired one. */
     @Override
     public @Nullable Long findNamedLockOwner(String name) {
         control.requireWorkerThread();
         context.confirmLogin();
-        return session.getUserLocks().findOwner(name);
+        long ownerId = requireNonNullElse(session.getUserLocks().findOwner(name), 0L);
+        if (context.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4) {
+            long currentOwnerId = ownerId;
+            long recordedOwnerId = context.getInputs()
+                    .getValue(
+                            createLockSource(StatementInputs.Kind.NAMED_LOCK_OWNER, name),
+                            Long.class,
+                            () -> currentOwnerId);
+            ownerId = currentOwnerId == session.getId() ? recordedOwnerId : currentOwnerId;
+        }
+        return ownerId == 0 ? null : ownerId;
+    }
+
+    private static StatementInputs.Source createLockSource(StatementInputs.Kind kind, String name) {
+        return new StatementInputs.Source(
+                kind, Hashing.sha256().hashUnencodedChars(name).asLong(), 1);
     }
 
     @Override
