@@ -116,14 +116,14 @@ class RouterKnownIssuesTest {
 
     @Test
     @ExpectedFailure(
-            issue = "request_with_rollback_fails_after_move",
+            issue = "move_during_transaction_end_gives_1213",
             message = "the error of the request.*but was: 1213")
-    void requestThatEndsWithARollbackSurvivesALateResponse() {
+    void requestThatEndsATransactionSurvivesALateResponse() {
         SimulatedClient client = router.openClient();
         int nodeId = findNode(client).getId();
-        router.executeRequest(client, "BEGIN; SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE");
+        router.executeRequest(client, "BEGIN; UPDATE shop.seat SET price = 0 WHERE id = 1");
 
-        assertThat(router.sendWithLateResponse(client, nodeId, COM_QUERY, "SELECT price FROM shop.seat; ROLLBACK"))
+        assertThat(router.sendWithLateResponse(client, nodeId, COM_QUERY, "SET @cart = 1; ROLLBACK"))
                 .as("the error of the request")
                 .isZero();
     }
