@@ -13,6 +13,7 @@ Each of the README's known issues has a test. These reports have none. All attem
 | Short statements [got 1041 under saturation](peak-load.md) | A closed-loop on-sale with 1,200 connections on three nodes with 1 GiB heaps had no failed request in 20 s. |
 | A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | The simulations of partial cuts and of a loaded relay pass. No real network was tried. |
 | [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | Not run. In each, the values that the transaction read are current at its commit, and no history was found in which a client could tell. |
+| The manual said that open writers get 1213 in a collation migration | Two transactions that stayed open across the migration of their tables both committed. The manual was wrong. |
 | One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
 
 ## Latency
