@@ -12,6 +12,6 @@
 
 **Elsewhere.** No other function reads the owner, except `RELEASE_LOCK`, which ends the record.
 
-**Test.** `MovedLockOwnerTest`.
+**Test.** `SessionMoveFaultTest.replayIgnoresALockThatTheSessionTookLater` and `replayDiffersIfAnotherSessionHasTakenTheLock`.
 
 **Cost.** One input in the record for each call inside a transaction; not measured.

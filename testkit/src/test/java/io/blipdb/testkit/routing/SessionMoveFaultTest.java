@@ -64,6 +64,31 @@ class SessionMoveFaultTest {
                 .containsExactly("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT IS_FREE_LOCK('job'); SELECT GET_LOCK('job', 0); SELECT IS_FREE_LOCK('job')",
+                "SELECT IF(IS_USED_LOCK('job') = CONNECTION_ID(), -1, GET_LOCK('job', 0)), IS_USED_LOCK('job')"
+            })
+    void replayIgnoresALockThatTheSessionTookLater(String sql) {
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); " + sql);
+        int nodeId = findClientNodeId();
+        router.pauseNode(nodeId, BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, "COMMIT; SELECT RELEASE_ALL_LOCKS()"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void replayDiffersIfAnotherSessionHasTakenTheLock() {
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); SELECT IS_FREE_LOCK('job')");
+        int nodeId = findClientNodeId();
+        router.executeRequest(router.openClient(), "DO GET_LOCK('job', 0)");
+        router.pauseNode(nodeId, BLIP_DURATION);
+
+        assertThat(router.tryRequest(client, "COMMIT").errorNumber()).isEqualTo(1213);
+    }
+
     @Test
     void namedLockSurvivesALateResponseAfterWhichItsHolderCannotMove() {
         router.executeRequest(client, "DO GET_LOCK('job', 0)");
