@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Open bugs of locks and schema changes between sessions on different nodes. */
 @Timeout(300)
@@ -154,6 +156,53 @@ class TransactionKnownIssuesTest {
         assertThat(tryStatement(first, "SELECT * FROM seat").errorNumber())
                 .as("the read")
                 .isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    INSERT INTO ticket VALUES (2, 2, 0) | DELETE FROM seat WHERE id = 2
+                    UPDATE ticket SET buyer = 7 WHERE id = 1 | SELECT id FROM ticket WHERE buyer = 7 FOR UPDATE
+                    """)
+    @ExpectedFailure(issue = "write_omits_parent_and_index_locks", message = "the other statement.*but was: 0")
+    void answeredWriteLocksItsParentAndItsIndexEntries(String write, String otherStatement) {
+        cluster.executeScript(first, """
+                CREATE TABLE ticket (id INT PRIMARY KEY, seat_id INT, buyer INT, KEY (buyer),
+                    FOREIGN KEY (seat_id) REFERENCES seat (id) ON DELETE CASCADE);
+                INSERT INTO ticket VALUES (1, 1, 0);
+                BEGIN;
+                """ + write);
+        cluster.executeStatement(second, "BEGIN");
+
+        assertThat(tryStatement(second, otherStatement).errorNumber())
+                .as("the other statement")
+                .isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "later_statements_get_needless_1213", message = "the errors of both inserts.*1213")
+    void ignoredDuplicatesInOppositeOrdersDoNotDeadlock() {
+        String insert = "INSERT IGNORE INTO seat VALUES (%d, 0, 0)";
+        cluster.executeScript(first, "BEGIN; INSERT INTO seat VALUES (4, 4, 0); " + insert.formatted(1));
+        cluster.executeScript(second, "BEGIN; INSERT INTO seat VALUES (5, 5, 0); " + insert.formatted(2));
+
+        List<CompletableFuture<Response>> inserts =
+                List.of(first.submitStatement(insert.formatted(2)), second.submitStatement(insert.formatted(1)));
+
+        assertThat(inserts.stream().map(cluster::awaitResult).map(Response::errorNumber))
+                .as("the errors of both inserts")
+                .containsOnly(0);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "later_statements_get_needless_1213", message = "the write.*but was: 1213")
+    void consistentSnapshotWritesAfterAnEarlierReadLockHasEnded() {
+        cluster.executeStatement(second, "LOCK TABLES seat READ");
+        cluster.executeStatement(first, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+        cluster.executeStatement(second, "UNLOCK TABLES");
+
+        assertThat(tryStatement(first, "UPDATE seat SET buyer = 1 WHERE id = 1").errorNumber())
+                .as("the write")
+                .isZero();
     }
 
     private void createBookings() {

@@ -38,6 +38,24 @@ class ReplicationKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(
+            issue = "replication_refuses_equal_definitions",
+            message = "the follower's error.*converting values")
+    void conversionThatGivesEqualRowsIsFollowed() throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
+            followed.getSource().executeSql("""
+                    CREATE DATABASE shop;
+                    CREATE TABLE shop.seat (price DOUBLE);
+                    INSERT INTO shop.seat VALUES (2);
+                    ALTER TABLE shop.seat MODIFY price VARCHAR(30)""");
+
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .as("the follower's error")
+                    .isEmpty();
+        }
+    }
+
+    @Test
     @ExpectedFailure(issue = "follower_lacks_unverified_tls_1_3", message = "the connection's error")
     void sourceThatOffersOnlyTls13IsFollowedWithoutVerification() throws Exception {
         try (var followed = new FollowedSource(Product.MYSQL, directory, "UTC");
