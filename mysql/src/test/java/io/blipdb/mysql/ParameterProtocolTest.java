@@ -38,6 +38,7 @@ class ParameterProtocolTest {
             UPDATE t SET id = CASE WHEN day = ? THEN ? ELSE id END, price = price * ? | DATE,BIGINT,DECIMAL
             UPDATE t SET id = ? + ? | BIGINT,BIGINT
             SELECT ?, id + ? * ?, LAG(id, ?) OVER () FROM t | VARCHAR,BIGINT,BIGINT,BIGINT
+            SELECT CAST(day AS YEAR) - ? FROM t | YEAR
             SELECT id FROM t LIMIT ? OFFSET ? | BIGINT UNSIGNED,BIGINT UNSIGNED
             """)
     void preparationReportsTheDerivedTypes(String sql, String expectedTypes) throws Exception {

@@ -15,8 +15,12 @@ public record DerivedType(SqlType type, Usage usage) {
         SELECTED,
         /** A whole operand of a comparison. */
         COMPARED,
+        /** A whole operand of {@code <=>}, for which NULL is a value. */
+        NULL_SAFE_COMPARED,
         /** An operand that contributes to the type of its expression. */
         OPERAND,
+        /** An operand within a dividend, whose scale limits the digits of the quotient. */
+        DIVIDEND,
         /** A number of rows, as in LIMIT. */
         ROW_COUNT
     }

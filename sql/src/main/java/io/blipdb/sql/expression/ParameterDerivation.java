@@ -3,6 +3,8 @@ package io.blipdb.sql.expression;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.expression.DerivedType.Usage;
+import io.blipdb.sql.parser.tree.ArithmeticOperator;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -15,9 +17,11 @@ import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +36,7 @@ public final class ParameterDerivation {
 
     private final DerivedType[] types;
     private final Collation collation;
+    private final BitSet dividendIndexes = new BitSet();
 
     /** Operands are bound once more for their types, which would take exponential time if it were repeated. */
     private final Set<ExpressionNode> visitedNodes = Sets.newIdentityHashSet();
@@ -51,7 +56,11 @@ public final class ParameterDerivation {
     }
 
     public List<DerivedType> getTypes() {
-        return List.of(types);
+        return IntStream.range(0, types.length)
+                .mapToObj(index -> dividendIndexes.get(index) && types[index].usage() == Usage.OPERAND
+                        ? new DerivedType(getType(index), Usage.DIVIDEND)
+                        : types[index])
+                .toList();
     }
 
     /** Derives the types of the placeholders on which the type of {@code node} depends, unless it has a type already. */
@@ -67,8 +76,13 @@ public final class ParameterDerivation {
             return;
         }
         switch (node) {
+            case ExpressionNode.Comparison comparison
+            when comparison.operator() == ComparisonOperator.NULL_SAFE_EQUAL ->
+                deriveCompared(ExpressionNodes.getChildren(node), Usage.NULL_SAFE_COMPARED, typeResolver);
+            case ExpressionNode.Arithmetic arithmetic
+            when arithmetic.operator() == ArithmeticOperator.DIVIDE -> markDividend(arithmetic.left());
             case ExpressionNode.Comparison _, ExpressionNode.Between _, ExpressionNode.InList _ ->
-                deriveCompared(ExpressionNodes.getChildren(node), typeResolver);
+                deriveCompared(ExpressionNodes.getChildren(node), Usage.COMPARED, typeResolver);
             case ExpressionNode.Case selection
             when selection.operand() != null ->
                 deriveCompared(
@@ -76,6 +90,7 @@ public final class ParameterDerivation {
                                         Stream.ofNullable(selection.operand()),
                                         selection.branches().stream().map(ExpressionNode.When::condition))
                                 .toList(),
+                        Usage.COMPARED,
                         typeResolver);
             case ExpressionNode.Cast cast
             when cast.type().name() == DataType.Name.BIGINT ->
@@ -96,7 +111,7 @@ public final class ParameterDerivation {
     private void deriveArguments(ExpressionNode.FunctionCall call, Function<ExpressionNode, SqlType> typeResolver) {
         List<ExpressionNode> arguments = call.arguments();
         switch (getSignature(call)) {
-            case "nullif/2" -> deriveCompared(arguments, typeResolver);
+            case "nullif/2" -> deriveCompared(arguments, Usage.COMPARED, typeResolver);
             case "round/1", "round/2", "truncate/2" ->
                 deriveFromContext(arguments.getFirst(), SqlType.WIDEST_DECIMAL, Usage.OPERAND);
             case "ntile/1" -> deriveFromContext(arguments.getFirst(), SqlType.BIGINT, Usage.ROW_COUNT);
@@ -106,7 +121,15 @@ public final class ParameterDerivation {
         }
     }
 
-    private void deriveCompared(List<ExpressionNode> operands, Function<ExpressionNode, SqlType> typeResolver) {
+    private void markDividend(ExpressionNode node) {
+        if (node instanceof ExpressionNode.Parameter parameter) {
+            dividendIndexes.set(parameter.index());
+        }
+        ExpressionNodes.getChildren(node).forEach(this::markDividend);
+    }
+
+    private void deriveCompared(
+            List<ExpressionNode> operands, Usage usage, Function<ExpressionNode, SqlType> typeResolver) {
         List<List<ExpressionNode>> rows = new ArrayList<>();
         for (ExpressionNode operand : operands) {
             if (operand instanceof ExpressionNode.RowConstructor row) {
@@ -117,11 +140,11 @@ public final class ParameterDerivation {
             int columnCount = rows.stream().mapToInt(List::size).min().orElseThrow();
             for (int i = 0; i < columnCount; i++) {
                 int columnIndex = i;
-                deriveCompared(rows.stream().map(row -> row.get(columnIndex)).toList(), typeResolver);
+                deriveCompared(rows.stream().map(row -> row.get(columnIndex)).toList(), usage, typeResolver);
             }
         } else if (operands.stream().anyMatch(this::isUntyped)) {
             SqlType type = unifyTypedOperands(operands, typeResolver);
-            operands.forEach(operand -> deriveFromContext(operand, type, Usage.COMPARED));
+            operands.forEach(operand -> deriveFromContext(operand, type, usage));
         }
     }
 
@@ -194,14 +217,15 @@ public final class ParameterDerivation {
                 : node instanceof ExpressionNode.Arithmetic || node instanceof ExpressionNode.Unary;
     }
 
-    /** Bitwise operators also accept binary strings. */
+    /** Bitwise operators also accept binary strings. YEAR and BIT stay, since a driver chooses its wire type by them. */
     private static SqlType getOperandType(ExpressionNode node, SqlType type) {
         boolean acceptsString = node instanceof ExpressionNode.Arithmetic arithmetic
                 && arithmetic.operator().isBitwise();
         if (acceptsString && type.isString()) {
             return type.family() == TypeFamily.BINARY && !type.isBinaryLiteral() ? type : SqlType.NULL;
         }
-        return isNumericOperation(node) && type.kind() != TypeKind.NULL ? Coercions.getNumericType(type) : type;
+        boolean keepsType = type.kind() == TypeKind.NULL || type.family() == TypeFamily.INTEGER;
+        return isNumericOperation(node) && !keepsType ? Coercions.getNumericType(type) : type;
     }
 
     private static String getSignature(ExpressionNode.FunctionCall call) {

@@ -215,7 +215,7 @@ final class StatementAttempt implements ResultSink {
                 digest.low(),
                 context.findStatementTime(),
                 inputs == null ? List.of() : inputs.getRecordedInputs(),
-                error != null && Failures.isTransient(error) ? error : null);
+                error != null && (Failures.isTransient(error) || request.isRefusedBatch()) ? error : null);
         recorder.addStatement(request, trace, inputs == null ? 0 : inputs.getSizeBytes());
         return recorder.findRecord() == null ? null : trace;
     }

@@ -51,6 +51,7 @@ final class StatementRequest {
     private @Nullable StatementTrace originalTrace;
     private int endOffset;
     private boolean hasNextStatement;
+    private boolean isRefusedBatch;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
     private @Nullable Object @Nullable [] parameters;
@@ -122,6 +123,11 @@ final class StatementRequest {
     @Nullable
     StatementTrace findOriginalTrace() {
         return originalTrace;
+    }
+
+    /** Returns whether the request has several statements although its connection did not allow that. */
+    boolean isRefusedBatch() {
+        return isRefusedBatch;
     }
 
     int getReplayCount() {
@@ -285,10 +291,19 @@ final class StatementRequest {
         return new PlanRequest(catalog, session.getState(), session.getAccount(catalog), canBlock, startNanos);
     }
 
+    /** A replay repeats the original decision, whatever COM_SET_OPTION has chosen since. */
+    private boolean allowsBatch(Session session) {
+        if (originalTrace == null) {
+            return session.isMultiStatementsAllowed();
+        }
+        SqlException error = originalTrace.transientError();
+        return error == null || error.getCode() != ErrorCode.PARSE_ERROR;
+    }
+
     private Plan planShape(StatementShape shape, Session session, PlanRequest request) {
         soleColumnLabel = shape.getSoleColumnLabel();
-        // A replayed statement was accepted, whatever COM_SET_OPTION has chosen since.
-        if (hasNextStatement && replay == null && !session.isMultiStatementsAllowed()) {
+        if (hasNextStatement && !allowsBatch(session)) {
+            isRefusedBatch = true;
             // The semicolon can be inside a stored program, whose own error is the useful one.
             var _ = shape.parse();
             String sql = text.getString();

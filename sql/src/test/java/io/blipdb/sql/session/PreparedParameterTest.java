@@ -50,6 +50,13 @@ class PreparedParameterTest {
             SELECT COUNT(*) FROM item WHERE sold > ? | 0000-00-00 | 1
             SELECT COUNT(*) FROM item WHERE sold > ? | 2024-02-31 | 1
             SELECT HEX(CAST(9 AS BINARY) & ?) | 1 | 31
+            SELECT COALESCE(JSON_EXTRACT(detail, "$.color"), ?) FROM item | none | none
+            SELECT ROUND(? / price, 8) FROM item | 1 | 0.86956522
+            SELECT ROUND(SUM(price * ?) / 7, 8) FROM item | 1.1 | 0.18071429
+            SELECT CAST(id AS UNSIGNED) & ? FROM item | 9223372036854775808 | 0
+            SELECT COUNT(*) FROM item WHERE sold = COALESCE(?, sold) | 0000-00-00 | 0
+            SELECT COUNT(*) FROM item WHERE sold = COALESCE(?, sold) | 2024-00-00 | 0
+            SELECT NULLIF(sold, sold) <=> ? FROM item | x | 0
             SELECT id FROM item LIMIT ? | 1 | 1
             SELECT NTILE(?) OVER () FROM item | 1 | 1
             SELECT COUNT(*) OVER (ROWS ? PRECEDING) FROM item | 1 | 1
@@ -77,6 +84,21 @@ class PreparedParameterTest {
                 "UPDATE item SET flags = COALESCE(?, flags), season = COALESCE(?, season)", "5", "0");
         assertThat(connection.queryRow("SELECT flags = 5 AND season = 0 FROM item"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void unsignedMaskKeepsItsHighestBit() {
+        connection.execute("ALTER TABLE item ADD permissions BIGINT UNSIGNED DEFAULT 5");
+        connection.executePrepared(
+                "UPDATE item SET permissions = permissions | ?", new BigDecimal("9223372036854775808"));
+        assertThat(connection.queryRow("SELECT HEX(permissions) FROM item")).isEqualTo("8000000000000005");
+    }
+
+    @Test
+    void variableHasTheBytesOfTheConnectionCharacterSet() {
+        connection.execute(
+                "SET @text = _latin1 x'e9'; PREPARE store FROM 'UPDATE item SET body = ?'; EXECUTE store USING @text");
+        assertThat(connection.queryRow("SELECT HEX(body) FROM item")).isEqualTo("C3A9");
     }
 
     @Test

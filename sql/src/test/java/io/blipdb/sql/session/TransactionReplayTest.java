@@ -300,6 +300,18 @@ class TransactionReplayTest {
         assertThat(first.getErrorNumber("DO 1; DO 2")).isEqualTo(1064);
     }
 
+    @Test
+    void refusedBatchIsRefusedInTheReplay() {
+        beginWithScan();
+        first.execute("INSERT INTO note () VALUES ()");
+        first.runSession(session -> session.setMultiStatementsAllowed(false));
+        assertThat(first.getErrorNumber("INSERT INTO note () VALUES (); DO 1")).isEqualTo(1064);
+        first.runSession(session -> session.setMultiStatementsAllowed(true));
+        commitAfterConflict();
+
+        assertThat(second.queryRow("SELECT COUNT(*) FROM note")).isEqualTo("1");
+    }
+
     private void addMember() {
         second.execute("INSERT INTO member (realm, email) VALUES (1, 'second')");
     }

@@ -5,19 +5,28 @@ import io.blipdb.sql.expression.DeferredValue;
 import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.IrregularDate;
 import io.blipdb.sql.type.convert.NumericPrefix;
 import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.json.JsonReader;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDateTime;
 
 /** Converts parameters to their derived types. As in MySQL, a string is converted, and a number keeps its own type. */
 final class ParameterConversions {
     private static final BigDecimal MAX_ROW_COUNT = BigDecimal.valueOf(Long.MAX_VALUE);
+
+    /** No column can hold a nanosecond. */
+    private static final LocalDateTime UNMATCHED_DATETIME = LocalDateTime.of(1, 1, 1, 0, 0, 0, 1);
+
+    private static final SqlType DIVIDEND_TYPE = SqlType.WIDEST_DECIMAL.withoutPadding();
 
     private ParameterConversions() {}
 
@@ -30,23 +39,50 @@ final class ParameterConversions {
         return switch (derived.usage()) {
             case ASSIGNED, SELECTED -> text;
             case ROW_COUNT -> toRowCount(text);
-            case COMPARED -> {
+            case COMPARED, NULL_SAFE_COMPARED -> {
                 if (type.hasDate() && isInvalidDate(text)) {
-                    // It becomes NULL with a warning, where a literal is an error.
-                    yield deferConversion(text, type);
+                    // It matches nothing and gives a warning, where a literal is an error.
+                    yield derived.usage() == Usage.COMPARED ? deferConversion(text, type) : toUnmatchedDate(text);
                 }
-                yield isExactNumber(type) ? toExactNumber(text, type) : text;
+                yield isExactNumber(type) ? toExactNumber(text, derived) : text;
             }
-            case OPERAND ->
+            case OPERAND, DIVIDEND ->
                 type.isNumeric() && type.family() != TypeFamily.DOUBLE
-                        ? toExactNumber(text, type)
+                        ? toExactNumber(text, derived)
                         : deferConversion(text, type);
         };
     }
 
-    /** An unsigned integer above 2^63 - 1 arrives as a decimal. As a row count it means all rows. */
+    /** An unsigned integer above 2^63 - 1 arrives as a decimal too. As a row count it means all rows. */
     static Object convertDecimal(BigDecimal number, DerivedType derived) {
-        return derived.usage() == Usage.ROW_COUNT && number.compareTo(MAX_ROW_COUNT) > 0 ? Long.MAX_VALUE : number;
+        return switch (derived.usage()) {
+            case ROW_COUNT -> number.compareTo(MAX_ROW_COUNT) > 0 ? Long.MAX_VALUE : number;
+            case OPERAND ->
+                needsUnsignedType(number, derived.type())
+                        ? new DeferredValue(SqlType.BIGINT_UNSIGNED, _ -> number.longValue())
+                        : number;
+            case DIVIDEND ->
+                NumericRange.containsDecimal(DIVIDEND_TYPE, number)
+                        ? new DeferredValue(DIVIDEND_TYPE, _ -> number)
+                        : number;
+            case ASSIGNED, SELECTED, COMPARED, NULL_SAFE_COMPARED -> number;
+        };
+    }
+
+    /** A bitwise operator would clamp such a {@code number} to the signed range if it stayed a decimal. */
+    private static boolean needsUnsignedType(BigDecimal number, SqlType type) {
+        return type.family() == TypeFamily.INTEGER
+                && type.unsigned()
+                && number.scale() == 0
+                && !NumericRange.BIGINT.contains(number)
+                && NumericRange.BIGINT_UNSIGNED.contains(number);
+    }
+
+    private static DeferredValue toUnmatchedDate(String text) {
+        return new DeferredValue(SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE), context -> {
+            context.reportInvalidData(ErrorCode.INCORRECT_TEMPORAL_VALUE, "datetime", text);
+            return UNMATCHED_DATETIME;
+        });
     }
 
     private static boolean isExactNumber(SqlType type) {
@@ -59,7 +95,8 @@ final class ParameterConversions {
         return count.signum() < 0 ? Long.MAX_VALUE : count.min(MAX_ROW_COUNT).longValue();
     }
 
-    private static Object toExactNumber(String text, SqlType type) {
+    private static Object toExactNumber(String text, DerivedType derived) {
+        SqlType type = derived.type();
         NumericPrefix prefix = NumericPrefix.parseNumber(text);
         BigDecimal decimal = prefix.value();
         if (decimal.precision() - decimal.scale() > SqlType.MAX_DECIMAL_PRECISION) {
@@ -73,7 +110,7 @@ final class ParameterConversions {
                 ? decimal.longValue()
                 : decimal.setScale(Math.clamp(decimal.scale(), 0, SqlType.MAX_DECIMAL_SCALE), RoundingMode.HALF_UP);
         if (prefix.isPresent() && prefix.isComplete()) {
-            return number;
+            return number instanceof BigDecimal exact ? convertDecimal(exact, derived) : number;
         }
         return new DeferredValue(ParameterTypes.inferType(number, type.collation()), context -> {
             context.reportInvalidData(ErrorCode.TRUNCATED_WRONG_VALUE, isInteger ? "INTEGER" : "DECIMAL", text);
@@ -81,14 +118,15 @@ final class ParameterConversions {
         });
     }
 
+    /** MySQL passes on text that is no JSON, and a date with a zero part under every SQL mode, so these stay text. */
     private static Object deferConversion(String text, SqlType type) {
-        if (type.kind() == TypeKind.JSON) {
+        if (type.kind() == TypeKind.JSON && JsonReader.isDocument(text)) {
             return new DeferredValue(type, context -> {
                 context.reserveValueMemory(text, JsonReader.estimateDocumentBytes(text));
                 return JsonReader.parseArgument(text, 1, "cast_as_json");
             });
         }
-        if (type.family() != TypeFamily.DOUBLE && !type.isTemporal()) {
+        if ((type.family() != TypeFamily.DOUBLE && !type.isTemporal()) || (type.hasDate() && hasZeroPart(text))) {
             return text;
         }
         SqlType target = type.kind() == TypeKind.TIMESTAMP || (type.kind() == TypeKind.DATE && hasTime(text))
@@ -99,6 +137,15 @@ final class ParameterConversions {
 
     private static boolean isInvalidDate(String text) {
         return TemporalParser.parseDateTime(text) == null && TemporalParser.parseIrregularDate(text) == null;
+    }
+
+    private static boolean hasZeroPart(String text) {
+        TemporalParser.Result<LocalDateTime> parsed = TemporalParser.parseDateTime(text);
+        if (parsed != null) {
+            return ZeroDates.isZero(parsed.value());
+        }
+        IrregularDate irregular = TemporalParser.parseIrregularDate(text);
+        return irregular != null && irregular.hasZeroPart();
     }
 
     private static boolean hasTime(String text) {

@@ -114,11 +114,12 @@ public final class PreparedStatement implements AutoCloseable {
 
     /** Binds values whose strings the client has sent in {@code character_set_client}. */
     public StatementSource bindParameters(@Nullable Object[] parameters) {
-        return new Execution(parameters, null);
+        return new Execution(parameters, false);
     }
 
+    /** Binds values whose strings count as converted to {@code character_set_connection}. */
     public StatementSource bindVariables(List<TypedValue> variables) {
-        return new Execution(variables.stream().map(TypedValue::getSignedValue).toArray(), variables);
+        return new Execution(variables.stream().map(TypedValue::getSignedValue).toArray(), true);
     }
 
     private Plan getUntypedPlan(PlanningSettings planningSettings, PlanCache cache, PlanRequest request) {
@@ -136,12 +137,12 @@ public final class PreparedStatement implements AutoCloseable {
 
     private final class Execution implements StatementSource {
         private final @Nullable Object[] parameters;
-        private final @Nullable List<TypedValue> variables;
+        private final boolean hasVariables;
         private @Nullable Object[] convertedParameters;
 
-        Execution(@Nullable Object[] parameters, @Nullable List<TypedValue> variables) {
+        Execution(@Nullable Object[] parameters, boolean hasVariables) {
             this.parameters = parameters;
-            this.variables = variables;
+            this.hasVariables = hasVariables;
             convertedParameters = parameters;
         }
 
@@ -195,12 +196,12 @@ public final class PreparedStatement implements AutoCloseable {
             convertedParameters = parameters.clone();
             for (int i = 0; i < parameters.length; i++) {
                 if (parameters[i] instanceof String text) {
-                    CharacterSet characterSet = variables == null
+                    CharacterSet characterSet = !hasVariables
                             ? request.state()
                                     .getVariables()
                                     .getStatementSettings()
                                     .clientCharacterSet()
-                            : variables.get(i).type().collation().getCharacterSet();
+                            : request.state().getPlanningSettings().collation().getCharacterSet();
                     convertedParameters[i] = ParameterConversions.convertString(text, characterSet, targets.get(i));
                 } else if (parameters[i] instanceof BigDecimal number) {
                     convertedParameters[i] = ParameterConversions.convertDecimal(number, targets.get(i));

@@ -60,6 +60,15 @@ public final class JsonReader {
         }
     }
 
+    /** Checks the syntax of {@code text} without building its document. */
+    public static boolean isDocument(String text) {
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
+            return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+
     /** Parses the argument with the 1-based {@code argumentNumber} of a function, or throws error 3141. */
     public static JsonValue parseArgument(String text, int argumentNumber, String functionName) {
         return parseDocument(
