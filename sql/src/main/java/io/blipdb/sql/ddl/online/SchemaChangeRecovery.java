@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,6 +45,9 @@ public final class SchemaChangeRecovery implements AutoCloseable {
             Thread.ofPlatform().name("schema-change-recovery").daemon().factory());
     private Map<Integer, Long> previousBatchCounts = Map.of();
 
+    /** The groups that were pending when this node first became ready, and so may come from a backup; null until then. */
+    private @Nullable Set<Integer> initialGroupIds;
+
     /** Starts a thread that takes over any change that commits no batch for {@code stallTimeout}. */
     public SchemaChangeRecovery(CatalogTransactions transactions, LoadProbe loadProbe, Duration stallTimeout) {
         this.transactions = transactions;
@@ -55,8 +59,12 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     private void resumeStalledChanges() {
         try {
-            Map<Integer, Long> batchCounts =
-                    transactions.manager().getStatus().isReady() ? readBatchCounts() : Map.of();
+            boolean isReady = transactions.manager().getStatus().isReady();
+            if (isReady && initialGroupIds == null) {
+                // A local read could precede the end of the restored log.
+                initialGroupIds = transactions.manager().<Map<Integer, Long>>executeBlocking(this::readBatchCounts).keySet();
+            }
+            Map<Integer, Long> batchCounts = isReady ? readBatchCounts() : Map.of();
             Map<Integer, Long> stalledChanges =
                     Maps.difference(previousBatchCounts, batchCounts).entriesInCommon();
             previousBatchCounts = batchCounts;
@@ -81,7 +89,8 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     /**
      * A restored cluster must not commit what its backup had not, so it cancels the changes that clients of another
-     * cluster asked for. An earlier release records no cluster, and its nodes continue such a change while any remains.
+     * cluster asked for. An earlier release records no cluster. Its change belongs to this one if it started while
+     * this node was running; any other is left to the nodes of that release while one remains.
      */
     private void resumeChange(int groupId, long initialBatchCount) {
         SchemaChange change = findChange(groupId);
@@ -89,7 +98,10 @@ public final class SchemaChangeRecovery implements AutoCloseable {
             return;
         }
         TransactionManager manager = transactions.manager();
-        if (change.isMigration() || Objects.equals(change.clusterId(), manager.getClusterId())) {
+        boolean isOfThisCluster = change.clusterId() == null
+                ? !requireNonNull(initialGroupIds).contains(groupId)
+                : Objects.equals(change.clusterId(), manager.getClusterId());
+        if (change.isMigration() || isOfThisCluster) {
             LOGGER.info("Resuming schema change {} after batch {}", groupId, initialBatchCount);
             executeChange(groupId, initialBatchCount);
         } else if (change.clusterId() != null || manager.getClusterVersion() >= VersionRange.VERSION_4) {
@@ -117,15 +129,19 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     }
 
     private Map<Integer, Long> readBatchCounts() {
-        Map<Integer, Long> batchCounts = new TreeMap<>();
         try (Transaction snapshot = transactions.manager().beginLocalRead()) {
-            for (Table table : transactions.cache().getCatalog(snapshot).getChangingTables()) {
-                SchemaChange change = requireNonNull(table.getPendingChange());
-                batchCounts.merge(
-                        change.getGroupId(),
-                        requireNonNull(Progress.readFrom(snapshot, change.id())).batchCount(),
-                        Long::sum);
-            }
+            return readBatchCounts(snapshot);
+        }
+    }
+
+    private Map<Integer, Long> readBatchCounts(Transaction snapshot) {
+        Map<Integer, Long> batchCounts = new TreeMap<>();
+        for (Table table : transactions.cache().getCatalog(snapshot).getChangingTables()) {
+            SchemaChange change = requireNonNull(table.getPendingChange());
+            batchCounts.merge(
+                    change.getGroupId(),
+                    requireNonNull(Progress.readFrom(snapshot, change.id())).batchCount(),
+                    Long::sum);
         }
         return batchCounts;
     }

@@ -273,6 +273,19 @@ class PendingChangeTest {
         assertThat(client.query("SELECT * FROM t ORDER BY id")).containsExactly("1|1|0", "2|2|0");
     }
 
+    @Test
+    void changeThatAnEarlierReleaseStartsLaterIsContinued() {
+        PausedChange restored = new PausedChange(database, "ALTER TABLE t MODIFY a CHAR(3)", null);
+
+        try (var _ = new SchemaChangeRecovery(restored.transactions, restored.loadProbe, Duration.ofMillis(100))) {
+            awaitRowCount("SELECT 1 FROM performance_schema.blipdb_schema_changes", 0);
+            new PausedChange(database, "ALTER TABLE t MODIFY a CHAR(3), DROP b", null);
+            awaitRowCount("SELECT 1 FROM performance_schema.blipdb_schema_changes", 0);
+        }
+
+        assertThat(client.query("SELECT * FROM t ORDER BY id")).containsExactly("1|1", "2|2");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ADD UNIQUE (a)", "MODIFY a DECIMAL(9)"})
     void batchThatMeetsALockedRowDoesNotHoldTheOthers(String action) {
