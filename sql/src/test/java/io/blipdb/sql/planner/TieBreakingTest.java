@@ -45,7 +45,11 @@ class TieBreakingTest {
                 "c FROM customer c LEFT JOIN (" + RANKING
                         + ") r ON r.id = c.id AND r.email = c.email AND row_rank = 1 WHERE r.id IS NULL",
                 "c FROM customer c LEFT JOIN (" + GROUPING + ") r USING (email, id) WHERE r.id IS NULL",
-                "FROM customer c WHERE NOT EXISTS (SELECT * FROM ranking r WHERE r.id = c.id AND r.email = c.email AND row_rank = 1)"
+                "FROM customer c WHERE NOT EXISTS (SELECT * FROM ranking r WHERE r.id = c.id AND r.email = c.email AND row_rank = 1)",
+                "FROM customer c WHERE id <> (SELECT id FROM customer WHERE email = c.email ORDER BY created LIMIT 1)",
+                "FROM customer c WHERE id <> (SELECT id FROM (SELECT * FROM customer) d WHERE email = c.email ORDER BY created LIMIT 1)",
+                "FROM customer c WHERE id <> (SELECT id FROM (SELECT * FROM customer WHERE email = c.email) d ORDER BY created LIMIT 1)",
+                "c FROM customer c, LATERAL (SELECT id FROM customer WHERE email = c.email ORDER BY created LIMIT 1) kept WHERE c.id <> kept.id"
             })
     void deduplicationKeepsOneRowOfEachAddress(String deletion) {
         client.execute("DELETE " + deletion);
@@ -71,6 +75,16 @@ class TieBreakingTest {
         assertThat(client.queryRow("WITH batch AS (SELECT * FROM job ORDER BY priority LIMIT 300)"
                         + " SELECT COUNT(b.payload) FROM batch a JOIN batch b USING (id)"))
                 .isEqualTo("300");
+    }
+
+    @Test
+    void keyOfACommonTableDeterminesItsColumns() {
+        client.execute("SET sql_mode = 'ONLY_FULL_GROUP_BY'");
+
+        assertThat(client.query(
+                        "WITH ids AS (SELECT email, GROUP_CONCAT(id ORDER BY id) AS list FROM customer GROUP BY email)"
+                                + " SELECT list FROM customer JOIN ids USING (email) WHERE id = 1 GROUP BY id, email"))
+                .containsExactly("1,501");
     }
 
     @Test

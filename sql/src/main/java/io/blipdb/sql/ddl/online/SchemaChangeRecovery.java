@@ -62,7 +62,10 @@ public final class SchemaChangeRecovery implements AutoCloseable {
             boolean isReady = transactions.manager().getStatus().isReady();
             if (isReady && initialGroupIds == null) {
                 // A local read could precede the end of the restored log.
-                initialGroupIds = transactions.manager().<Map<Integer, Long>>executeBlocking(this::readBatchCounts).keySet();
+                initialGroupIds = transactions
+                        .manager()
+                        .<Map<Integer, Long>>executeBlocking(this::readBatchCounts)
+                        .keySet();
             }
             Map<Integer, Long> batchCounts = isReady ? readBatchCounts() : Map.of();
             Map<Integer, Long> stalledChanges =

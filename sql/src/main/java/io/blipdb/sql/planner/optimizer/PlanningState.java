@@ -30,6 +30,7 @@ public final class PlanningState {
     private final Explanation explanation = new Explanation();
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private final Set<QueryBody> derivedTables = Sets.newIdentityHashSet();
+    private final BitSet fixedOrderBlockIds = new BitSet();
     private final BitSet unroundedSlots = new BitSet();
     private final BitSet explicitCollationSlots = new BitSet();
     private final BitSet aggregateOutputSlots = new BitSet();
@@ -91,6 +92,18 @@ public final class PlanningState {
 
     public int getBlockCount() {
         return blockCount;
+    }
+
+    /**
+     * Makes the blocks that were bound after {@code precedingBlockCount} others read their rows in the same order in
+     * each run, so that a correlated query breaks its ties alike for equal outer values.
+     */
+    public void requireFixedOrder(int precedingBlockCount) {
+        fixedOrderBlockIds.set(precedingBlockCount + 1, blockCount + 1);
+    }
+
+    boolean requiresFixedOrder(Explanation.Block block) {
+        return fixedOrderBlockIds.get(block.id());
     }
 
     public void countTable() {

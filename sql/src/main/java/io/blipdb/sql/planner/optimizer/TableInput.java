@@ -72,7 +72,9 @@ final class TableInput implements JoinInput {
         boolean hasKeys = !findHashKeys(available).isEmpty();
         boolean hasLookup = direct.cost() < build.cost();
         boolean mayBuffer = build.rowCount() <= MAXIMUM_OPTIONAL_HASH_ROW_COUNT && !isLocking();
-        boolean usesHashTable = hasLookup ? hasKeys && mayBuffer : hasKeys || mayBuffer;
+        // A hash table that takes over from an index returns the matches in another order.
+        boolean usesHashTable =
+                hasLookup ? hasKeys && mayBuffer && !state.requiresFixedOrder(table.getBlock()) : hasKeys || mayBuffer;
         return usesHashTable ? planHashJoin(direct, build, available, runCount) : direct;
     }
 

@@ -141,9 +141,13 @@ final class SubqueryBinder {
 
     /** {@code isMembershipTest} if the planner may evaluate an uncorrelated {@code query} by several plans. */
     private SubqueryPlanner bindQuery(Query query, boolean isMembershipTest) {
+        int precedingBlockCount = scope.getState().getBlockCount();
         BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> scope.getQueryBinder()
                 .bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY));
         boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
+        if (isCorrelated && bound.value().dependsOnRowOrder()) {
+            scope.getState().requireFixedOrder(precedingBlockCount);
+        }
         Relation relation = isMembershipTest && !isCorrelated && bound.value().dependsOnRowOrder()
                 ? new MaterializedRelation(scope.getState(), bound.value())
                 : bound.value();

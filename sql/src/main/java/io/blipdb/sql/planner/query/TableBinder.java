@@ -220,9 +220,13 @@ final class TableBinder {
      * So is one that breaks ties, except that conditions on constants reach into it unless it {@code isShared}.
      */
     private Relation materializeIfUnrepeatable(Supplier<Relation> binding, int resultSlot, boolean isShared) {
+        int precedingBlockCount = state.getBlockCount();
         BlockScope.Tracked<Relation> bound = scope.trackDependencies(binding);
         Relation query = bound.value();
         boolean breaksTies = bound.dependencies() == Dependencies.NONE && query.dependsOnRowOrder();
+        if (!breaksTies && query.dependsOnRowOrder()) {
+            state.requireFixedOrder(precedingBlockCount);
+        }
         if (breaksTies && !isShared) {
             return new MaterializedRelation(state, query);
         }
@@ -236,7 +240,8 @@ final class TableBinder {
                 plan.rowCount(),
                 () -> Dependencies.isSubset(bound.dependencies(), Dependencies.VOLATILE)
                         ? HashLookup.ofAllRows(plan.buildSource(), query.getValues(), resultSlot)
-                        : plan.buildSource());
+                        : plan.buildSource(),
+                query::addDeterminedColumns);
     }
 
     private static List<String> getColumnNames(Relation relation) {

@@ -1,12 +1,15 @@
 package io.blipdb.sql.planner.write;
 
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.DeleteStatement;
 import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.executor.write.ReturningClause;
 import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.WriteStatement.Delete;
@@ -37,9 +40,29 @@ final class DeletePlanner {
                 planner.plan(delete.where(), delete.orderBy(), delete.limit()),
                 targets,
                 TargetTables.isJoin(delete.tables()),
-                delete.limit() != null && !planner.hasNestedQuery(),
+                delete.limit() != null
+                        && !planner.hasNestedQuery()
+                        && isReadWhileDeleting(
+                                delete, targets.getFirst().writer().getTable()),
                 delete.ignore(),
                 returning);
+    }
+
+    /**
+     * Returns whether a second search of {@code table} finds the rows that MySQL deletes next. MySQL applies the LIMIT to a
+     * sort before it deletes a row, and does not select a row because a cascade has updated it.
+     */
+    private static boolean isReadWhileDeleting(Delete delete, Table table) {
+        List<Integer> orderPositions = delete.orderBy().stream()
+                .map(item -> item.expression() instanceof ExpressionNode.ColumnReference column
+                        ? table.findColumnPosition(column.name())
+                        : -1)
+                .toList();
+        return table.getPrimaryIndex().startsWithColumns(orderPositions)
+                && table.getForeignKeys().stream()
+                        .noneMatch(key -> key.onDelete() == ForeignKey.Action.SET_NULL
+                                || key.onUpdate() == ForeignKey.Action.SET_NULL
+                                || key.onUpdate() == ForeignKey.Action.CASCADE);
     }
 
     private static List<SourceTable> resolveTargets(Delete delete, List<SourceTable> tables, PlanningContext context) {

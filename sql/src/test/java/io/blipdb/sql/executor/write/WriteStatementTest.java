@@ -47,6 +47,23 @@ class WriteStatementTest {
                 .isEqualTo(expectedIds);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CASCADE  | ORDER BY score LIMIT 2
+            SET NULL | WHERE quoted IS NULL ORDER BY id LIMIT 100
+            """)
+    void deletionKeepsARowThatItHasNotSelected(String action, String selection) {
+        connection.execute("CREATE TABLE post (id INT PRIMARY KEY, p INT, quoted INT, score INT,"
+                + " FOREIGN KEY (p) REFERENCES post (id) ON DELETE CASCADE,"
+                + " FOREIGN KEY (quoted) REFERENCES post (id) ON DELETE " + action + ")");
+        connection.execute("INSERT INTO post VALUES (1, NULL, NULL, 1), (2, 1, NULL, 2), (3, NULL, %s, 3)"
+                .formatted(action.equals("CASCADE") ? "NULL" : "1"));
+
+        connection.execute("DELETE FROM post " + selection);
+
+        assertThat(connection.query("SELECT id FROM post")).containsExactly("3");
+    }
+
     @Test
     void resultHasInsertIdAndInformation() {
         UpdateResult insert = connection

@@ -1,0 +1,18 @@
+# A table copy keeps a stored value that MySQL computes again
+
+Found by an independent test of the changes to `ALTER TABLE`, and still open. A stored `DATE(sold_at)` was written at +00:00, and a session at +09:00
+changed the type of another column. MySQL computed the next day and BlipDB kept the date, so source and replica differed, in either direction.
+
+## Cause
+
+A copy keeps unchanged stored columns, so that adding a functional index does not change them. Release 0.2.0 computed them in every copy, and MySQL does
+under `ALGORITHM=COPY`.
+
+## Why it is open
+
+Computing them again is wrong for a followed source whose `SYSTEM` time zone is not UTC, where keeping them is right, and can orphan the children of a
+generated key. A fix must record in the pending change whether its time zone is known, and exempt the columns of foreign keys. It was not attempted.
+
+## Tests
+
+Shown on real processes, with MySQL 8.4 as source and as replica.
