@@ -179,6 +179,10 @@ record DefinitionContext(
 
     /** For a statement that names temporary tables too, or none of those that it drops. */
     void logDrop(CatalogEditor editor, List<QualifiedName> tableNames) {
+        if (tableNames.isEmpty()) {
+            // An edit that changes nothing is not logged.
+            return;
+        }
         logStatement(
                 editor,
                 () -> tableNames.stream()

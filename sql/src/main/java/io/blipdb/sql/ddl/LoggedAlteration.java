@@ -10,12 +10,12 @@ import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.type.TypeKind;
 import java.util.List;
 
-/** Refuses an ALTER TABLE that a replica would repeat with another result. The copy itself checks converted values. */
+/** Refuses an ALTER TABLE that a replica would repeat with another result. The copy itself checks converted and computed values. */
 final class LoggedAlteration {
     private LoggedAlteration() {}
 
     static void requireRepeatableActions(Table table, Table target, List<AlterAction> actions, CatalogEditor editor) {
-        var values = new ReplicatedValues(table, actions, false);
+        var values = new ReplicatedValues(table, actions, false, (_, _) -> true);
         values.checkMembers();
         if (!editor.hasRows(table)) {
             return;

@@ -6,19 +6,25 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.binder.table.ReplicatedValues;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.binlog.QuerySettings;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.convert.EqualConversions;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +43,7 @@ final class DefinitionCheck {
         this.settings = settings;
         this.sourceTables = new FollowerRecords(transaction).getSourceTables();
         this.actions = actions;
-        this.replicatedValues = new ReplicatedValues(table, actions, settings.hasUnknownTimeZone());
+        this.replicatedValues = new ReplicatedValues(table, actions, settings.hasUnknownTimeZone(), this::computesOnly);
         this.transaction = transaction;
     }
 
@@ -49,11 +55,7 @@ final class DefinitionCheck {
         }
         if (definition.statement() instanceof SchemaStatement.AlterTable alter) {
             Table table = catalog.getTable(definition.resolveTable(alter.name()));
-            List<AlterAction> actions = alter.actions().stream()
-                    .flatMap(action -> action instanceof AlterAction.Conditional conditional
-                            ? conditional.actions().stream()
-                            : Stream.of(action))
-                    .toList();
+            List<AlterAction> actions = listActions(alter);
             var check = new DefinitionCheck(table, definition.event().settings(), actions, transaction);
             check.checkForeignKeys(alter);
             check.replicatedValues.checkMembers();
@@ -61,6 +63,15 @@ final class DefinitionCheck {
                 actions.forEach(check::checkValues);
             }
         }
+    }
+
+    /** Includes the conditional actions, whether they apply or not. */
+    static List<AlterAction> listActions(SchemaStatement.AlterTable alter) {
+        return alter.actions().stream()
+                .flatMap(action -> action instanceof AlterAction.Conditional conditional
+                        ? conditional.actions().stream()
+                        : Stream.of(action))
+                .toList();
     }
 
     private void checkForeignKeys(SchemaStatement.AlterTable alter) {
@@ -113,18 +124,32 @@ final class DefinitionCheck {
         }
     }
 
+    /** Returns whether {@code expression} is known to give each row NULL, or a value that meets {@code condition}. */
+    private boolean computesOnly(String expression, Predicate<Object> condition) {
+        Set<String> operandNames = TableExpressions.findColumnNames(expression);
+        if (actions.stream().anyMatch(action -> switch (action) {
+            case AlterAction.AddColumn add -> operandNames.contains(add.column().name());
+            case AlterAction.ChangeColumn change ->
+                operandNames.contains(change.column().name());
+            case AlterAction.RenameColumn rename -> operandNames.contains(rename.newName());
+            default -> false;
+        })) {
+            return false;
+        }
+        Expression bound = TableExpressions.bindText(expression, table.getColumns());
+        var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
+        return !hasRow(row -> {
+            Object value = bound.evaluate(row, context);
+            return value != null && !condition.test(value);
+        });
+    }
+
     /** InnoDB numbers the rows in the order of its clustered index, which may be a unique key. */
     private void checkNumbering(ColumnDefinition column) {
         boolean isOrdered = !table.hasHiddenPrimaryKey()
-                || (sourceTables
-                                .orderedKeyspaceIds()
-                                .contains(table.getPrimaryIndex().keyspaceId())
-                        && table.getDeclaredIndexes().stream()
-                                .noneMatch(index -> index.unique()
-                                        && index.getColumnPositions().stream()
-                                                .noneMatch(position -> table.getColumns()
-                                                        .get(position)
-                                                        .nullable())));
+                || sourceTables
+                        .orderedKeyspaceIds()
+                        .contains(table.getPrimaryIndex().keyspaceId());
         if (!isOrdered || sourceTables.nonInnoDbNames().contains(table.getQualifiedName())) {
             throw createError(column.name(), "numbering rows whose order on the source is unknown");
         }

@@ -213,7 +213,8 @@ final class SourceApplier implements Runnable {
                     DefinitionCheck.requireEqualEffect(definition, catalog, transaction);
                     return true;
                 });
-                applier.executeDefinition(definition, origin.gtid(), origin.timestampMillis());
+                applier.executeDefinition(
+                        JsonChecks.addActions(definition, catalog), origin.gtid(), origin.timestampMillis());
             }
             return definition;
         } catch (SqlException failure) {

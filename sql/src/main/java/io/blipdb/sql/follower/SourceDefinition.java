@@ -110,7 +110,8 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                                 .getCharacterSet(),
                 utf8mb4Collation == Collation.DEFAULT ? null : utf8mb4Collation.getName(),
                 settings.hasExplicitTimestampDefaults(),
-                invoker == null ? null : SqlQuoting.quoteAccount(invoker));
+                invoker == null ? null : SqlQuoting.quoteAccount(invoker),
+                false);
     }
 
     private static void requireSupportedModes(QuerySettings settings) {

@@ -64,8 +64,11 @@ record SourceTables(Set<QualifiedName> nonInnoDbNames, Set<Integer> orderedKeysp
         }
         names.removeIf(name -> catalog.findTable(name) == null);
         Set<Integer> keyspaceIds = new HashSet<>();
-        catalog.getTables()
-                .forEach(table -> keyspaceIds.add(table.getPrimaryIndex().keyspaceId()));
+        catalog.getTables().forEach(table -> {
+            if (keepsInsertionOrder(table)) {
+                keyspaceIds.add(table.getPrimaryIndex().keyspaceId());
+            }
+        });
         keyspaceIds.retainAll(orderedKeyspaceIds);
         return new SourceTables(names, keyspaceIds);
     }
@@ -115,11 +118,21 @@ record SourceTables(Set<QualifiedName> nonInnoDbNames, Set<Integer> orderedKeysp
         for (RowEvent event : source.rowEvents()) {
             Table table = catalog.findTable(
                     new QualifiedName(event.table().getDatabase(), event.table().getTable()));
-            if (event.kind() == RowEvent.Kind.INSERT && table != null && table.hasHiddenPrimaryKey()) {
+            if (event.kind() == RowEvent.Kind.INSERT && table != null && keepsInsertionOrder(table)) {
                 keyspaceIds.add(table.getPrimaryIndex().keyspaceId());
             }
         }
         return keyspaceIds;
+    }
+
+    /** InnoDB sorts the rows by a unique key of NOT NULL columns, and they stay in that order after the key is dropped. */
+    private static boolean keepsInsertionOrder(Table table) {
+        return table.hasHiddenPrimaryKey()
+                && table.getDeclaredIndexes().stream()
+                        .noneMatch(index -> index.unique()
+                                && index.getColumnPositions().stream()
+                                        .noneMatch(position ->
+                                                table.getColumns().get(position).nullable()));
     }
 
     /** The scan is reversed, because a queue has its deleted rows at the start. */

@@ -192,6 +192,6 @@ final class DefinitionTranslator {
     }
 
     private TokenCursor openCursor() {
-        return new TokenCursor(new TokenReader(sql, 0, dialect.options(), new int[0], false));
+        return new TokenCursor(new TokenReader(sql, 0, dialect.options(), new int[0], true));
     }
 }

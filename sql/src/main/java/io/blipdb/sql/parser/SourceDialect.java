@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param utf8mb4Collation the collation that {@code CHARSET utf8mb4} implies, by name; null if the reader of the result implies it too
  * @param quotedInvoker the account that CURRENT_USER stands for; null if unknown
+ * @param isForMariaDb whether MariaDB reads the result, instead of BlipDB
  */
 public record SourceDialect(
         boolean isMariaDb,
@@ -16,10 +17,12 @@ public record SourceDialect(
         CharacterSet connectionCharacterSet,
         @Nullable String utf8mb4Collation,
         boolean hasExplicitTimestampDefaults,
-        @Nullable String quotedInvoker) {
-    /** Returns BlipDB's own dialect, for a reader that calls BlipDB's default collation {@code collationName}. */
+        @Nullable String quotedInvoker,
+        boolean isForMariaDb) {
+    /** Returns BlipDB's own dialect, for a MariaDB that calls BlipDB's default collation {@code collationName}. */
     public static SourceDialect ofOwnStatements(ParserOptions options, String collationName) {
-        return new SourceDialect(false, options, CharacterSet.UTF8MB4, CharacterSet.UTF8MB4, collationName, true, null);
+        return new SourceDialect(
+                false, options, CharacterSet.UTF8MB4, CharacterSet.UTF8MB4, collationName, true, null, true);
     }
 
     /** Returns a statement that spells out what {@code text} meant on that server, or throws. */

@@ -1,17 +1,26 @@
 package io.blipdb.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The part of {@link SourceDialect#translateStatement} that needs no syntax tree. It also removes comments. */
 final class TokenTranslator {
     /** {@code separator} is the whitespace before the token. */
     private record Lexeme(TokenType type, String separator, String text) {}
+
+    /** What MySQL's dumps put into version comments that MariaDB skips. It lacks the syntax, and no value depends on it. */
+    private static final Pattern MYSQL_ONLY_CLAUSE = Pattern.compile(
+            "(?i)(?<=/\\*!800\\d\\d )((DEFAULT )?ENCRYPTION='N'|(?<=80000 )INVISIBLE|NOT ENFORCED|SRID \\d+) \\*/");
 
     private final SourceDialect dialect;
     private final List<Lexeme> lexemes = new ArrayList<>();
@@ -20,8 +29,17 @@ final class TokenTranslator {
         this.dialect = dialect;
         // A source disables the version comments that it skips before it logs them.
         var lexer = new Lexer(sql, 0, dialect.options(), dialect.isMariaDb());
+        Matcher clause = MYSQL_ONLY_CLAUSE.matcher(sql).useTransparentBounds(true);
+        int clauseEnd = 0;
         int previousEnd = 0;
         for (TokenType type = lexer.scanToken(); type != TokenType.END; type = lexer.scanToken()) {
+            if (dialect.isForMariaDb()
+                    && clause.region(lexer.getStart(), sql.length()).lookingAt()) {
+                clauseEnd = clause.end();
+            }
+            if (lexer.getStart() < clauseEnd) {
+                continue;
+            }
             String skipped = sql.substring(previousEnd, lexer.getStart());
             previousEnd = lexer.getEnd();
             lexemes.add(
@@ -42,11 +60,25 @@ final class TokenTranslator {
                 replaceCurrentUser(index);
             } else if (dialect.isMariaDb() && matchesAt(index, "FOREIGN", "KEY") && !matchesAt(index - 1, "DROP")) {
                 nameForeignKey(index);
+            } else if (dialect.isForMariaDb() && namesDefaultCollation(index)) {
+                replaceText(index, requireNonNull(dialect.utf8mb4Collation()));
+            } else if (!dialect.isForMariaDb() && requiresInstantAlgorithm(index)) {
+                // The source has made the change, and one that visited no row there may have to here.
+                replaceText(index, "DEFAULT");
             }
         }
         var text = new StringBuilder();
         lexemes.forEach(lexeme -> text.append(lexeme.separator()).append(lexeme.text()));
         return text.toString();
+    }
+
+    private boolean namesDefaultCollation(int index) {
+        return matchesAt(index, Collation.DEFAULT.getName())
+                && (matchesAt(index - 1, "COLLATE") || matchesAt(index - 2, "COLLATE", "="));
+    }
+
+    private boolean requiresInstantAlgorithm(int index) {
+        return matchesAt(index - 2, "ALGORITHM", "=", "INSTANT") || matchesAt(index - 1, "ALGORITHM", "INSTANT");
     }
 
     /** A default, or a literal with an introducer, can become bytes, which are not those of UTF-8 for every client. */

@@ -28,12 +28,22 @@ class ReplicaEqualityTest {
             "CREATE TABLE %1$s (v VARCHAR(2) PRIMARY KEY) CHARSET utf8mb4; INSERT INTO %1$s VALUES ('a'), ('a ')",
             "CREATE TABLE %1$s (id INT); INSERT INTO %1$s VALUES (1); ALTER TABLE %1$s ADD a INT /*M! DEFAULT 6 */, ADD b INT /*!80000 DEFAULT 7 */",
             "CREATE TABLE %s (id INT REFERENCES missing (id))",
+            "CREATE TABLE %1$s (s TEXT); INSERT INTO %1$s VALUES ('2.5'); ALTER TABLE %1$s ADD n INT AS (JSON_EXTRACT(s, '$')) STORED",
             "CREATE TABLE %1$s (c DATETIME(6)); INSERT INTO %1$s VALUES ('2024-12-31 23:59:59.7'); ALTER TABLE %1$s MODIFY c DATETIME",
             "CREATE TABLE %1$s (c FLOAT); INSERT INTO %1$s VALUES (1.005); ALTER TABLE %1$s MODIFY c FLOAT(7,2)",
             "CREATE TABLE %1$s (id INT); INSERT INTO %1$s VALUES (1); ALTER TABLE %1$s ADD c JSON NOT NULL",
             "CREATE TABLE %1$s (id INT); INSERT INTO %1$s VALUES (1); ALTER TABLE %1$s ADD c TEXT DEFAULT ''",
             "CREATE TABLE %1$s (c ENUM('é')); INSERT INTO %1$s VALUES (1); ALTER TABLE %1$s CONVERT TO CHARACTER SET latin1",
             "CREATE TABLE %1$s (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO %1$s VALUES (0, 'b'), (0, 'a'); ALTER TABLE %1$s MODIFY id INT AUTO_INCREMENT UNIQUE");
+
+    /** Like {@link #SCRIPTS}, but BlipDB must accept each statement. */
+    private static final List<String> ACCEPTED_SCRIPTS = List.of(
+            "DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s (id INT)",
+            "SET @n = 5; PREPARE creation FROM 'CREATE TABLE %s (n INT) SELECT ? AS n'; EXECUTE creation USING @n",
+            "CREATE TABLE %s (s CHAR(1)) SELECT 'a' AS s",
+            "CREATE DATABASE %1$s /*!80016 DEFAULT ENCRYPTION='N' */; CREATE TABLE %1$s (id INT, KEY (id) /*!80000 INVISIBLE */); ALTER TABLE %1$s DROP KEY id",
+            "CREATE TABLE %1$s (s TEXT); INSERT INTO %1$s VALUES ('12'); ALTER TABLE %1$s ADD n INT AS (TRIM(s)) STORED",
+            "CREATE TABLE %1$s (n INT); INSERT INTO %1$s VALUES (2); ALTER TABLE %1$s RENAME COLUMN n TO m, ADD b INT DEFAULT 3, ADD c INT DEFAULT (b * m)");
 
     private Connection source;
     private SourceServer replica;
@@ -63,6 +73,17 @@ class ReplicaEqualityTest {
                                 .formatted(SourceServer.PASSWORD, product));
                 startAtLogEnd();
                 Operator.executeScript(source, "CREATE DATABASE shop; USE shop");
+                for (int index = 0; index < ACCEPTED_SCRIPTS.size(); index++) {
+                    String table = "accepted" + index;
+                    String script = ACCEPTED_SCRIPTS.get(index).formatted(table);
+                    var scenario = new Scenario(table, List.of(script), false);
+                    Operator.executeScript(source, script);
+                    scenario.findFailure(
+                                    waitForReplica(replicaConnection),
+                                    readTable(source, scenario, product),
+                                    readTable(replicaConnection, scenario, product))
+                            .ifPresent(failures::add);
+                }
                 for (Scenario scenario : Iterables.concat(
                         createFixedScenarios(),
                         generator.createRowScenarios(),

@@ -31,7 +31,7 @@ public final class ExpressionRules {
         for (CheckConstraint check : table.getChecks()) {
             if (check.isDeclared()) {
                 checkCondition(table, check);
-            } else if (findDependency(table, check.expression()) != Dependency.NONE) {
+            } else if (findDependency(table.getColumns(), check.expression()) != Dependency.NONE) {
                 throw SqlException.unsupported("a nondeterministic expression in a partition definition");
             }
         }
@@ -42,7 +42,12 @@ public final class ExpressionRules {
         String text = column.source().expression();
         return text == null
                 ? !column.isAutoIncrement()
-                : column.source().isCurrentTimestamp(column.type()) || findDependency(table, text) == Dependency.NONE;
+                : column.source().isCurrentTimestamp(column.type())
+                        || findDependency(table.getColumns(), text) == Dependency.NONE;
+    }
+
+    static boolean isDeterministic(List<Column> columns, String text) {
+        return findDependency(columns, text) == Dependency.NONE;
     }
 
     private static void checkColumnExpression(Table table, Column column, String text) {
@@ -66,7 +71,7 @@ public final class ExpressionRules {
                 throw new SqlException(ErrorCode.GENERATED_COLUMN_NON_PRIOR);
             }
         }
-        Dependency dependency = findDependency(table, text);
+        Dependency dependency = findDependency(table.getColumns(), text);
         if (column.isGenerated() && dependency != Dependency.NONE) {
             throw new SqlException(ErrorCode.GENERATED_COLUMN_FUNCTION_IS_NOT_ALLOWED, column.name());
         }
@@ -88,7 +93,7 @@ public final class ExpressionRules {
                 throw new SqlException(ErrorCode.CHECK_CONSTRAINT_REFERS_AUTO_INCREMENT_COLUMN, check.name());
             }
         }
-        Dependency dependency = findDependency(table, check.expression());
+        Dependency dependency = findDependency(table.getColumns(), check.expression());
         if (dependency != Dependency.NONE) {
             throw new SqlException(
                     dependency == Dependency.VARIABLE
@@ -99,7 +104,7 @@ public final class ExpressionRules {
     }
 
     /** Also binds the expression, so that an invalid one is refused now rather than by the first INSERT. */
-    private static Dependency findDependency(Table table, String text) {
+    private static Dependency findDependency(List<Column> columns, String text) {
         List<ExpressionNode> nodes = TableExpressions.listNodes(text);
         for (ExpressionNode node : nodes) {
             switch (node) {
@@ -117,10 +122,10 @@ public final class ExpressionRules {
                 default -> {}
             }
         }
-        TableExpressions.bindNode(nodes.getFirst(), table.getColumns());
+        TableExpressions.bindNode(nodes.getFirst(), columns);
         boolean nondeterministic = nodes.stream()
                 .filter(ExpressionNode.FunctionCall.class::isInstance)
-                .map(call -> TableExpressions.bindNode(call, table.getColumns()).variability())
+                .map(call -> TableExpressions.bindNode(call, columns).variability())
                 .anyMatch(variability -> variability == Variability.STATEMENT || variability == Variability.VOLATILE);
         return nondeterministic ? Dependency.NONDETERMINISTIC_FUNCTION : Dependency.NONE;
     }

@@ -17,21 +17,37 @@ import io.blipdb.sql.type.convert.EqualConversions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Refuses the actions of an ALTER TABLE that could compute other values here than on MySQL or MariaDB, whichever side is the
  * replica. A binary log has only the statement, and not the values that it gave to existing rows.
  */
 public final class ReplicatedValues {
+    /** The event has the time of the statement. */
+    private static final Pattern STATEMENT_TIME =
+            Pattern.compile("(?i)\\(?(CURDATE|CURRENT_DATE|NOW|CURRENT_TIMESTAMP)(\\(\\))?\\)?");
+
     private final Table table;
     private final List<AlterAction> actions;
     private final boolean hasUnknownTimeZone;
+    private final BiPredicate<String, Predicate<Object>> computesOnly;
 
-    /** {@code hasUnknownTimeZone} tells that the other server's session may have another zone than this one. */
-    public ReplicatedValues(Table table, List<AlterAction> actions, boolean hasUnknownTimeZone) {
+    /**
+     * @param hasUnknownTimeZone whether the other server's session may have another zone than this one
+     * @param computesOnly tells whether the values of an expression for the table's rows all meet a condition
+     */
+    public ReplicatedValues(
+            Table table,
+            List<AlterAction> actions,
+            boolean hasUnknownTimeZone,
+            BiPredicate<String, Predicate<Object>> computesOnly) {
         this.table = table;
         this.actions = actions;
         this.hasUnknownTimeZone = hasUnknownTimeZone;
+        this.computesOnly = computesOnly;
     }
 
     public static SqlException createError(Table table, String columnName, String operation) {
@@ -70,7 +86,9 @@ public final class ReplicatedValues {
         } else if (defaultValue != null && column.expressionDefault()) {
             Column computed = createColumn(column)
                     .withSource(ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, defaultValue.text()));
-            if (!ExpressionRules.isRepeatable(table, computed)) {
+            if (!computed.source().isCurrentTimestamp(computed.type())
+                    && !STATEMENT_TIME.matcher(defaultValue.text()).matches()
+                    && !ExpressionRules.isDeterministic(listOperands(), defaultValue.text())) {
                 throw createError(table, column.name(), "computing a nondeterministic default");
             }
             checkExpression(column, defaultValue);
@@ -119,21 +137,35 @@ public final class ReplicatedValues {
         }
     }
 
-    private void checkExpression(ColumnDefinition column, StoredExpression expression) {
+    /** Returns the columns that a new expression can name. One that the statement defines precedes an old one of its name. */
+    private List<Column> listOperands() {
         List<Column> columns = new ArrayList<>();
         for (AlterAction action : actions) {
             if (action instanceof AlterAction.AddColumn add) {
                 columns.add(createColumn(add.column()));
             } else if (action instanceof AlterAction.ChangeColumn change) {
                 columns.add(createColumn(change.column()));
+            } else if (action instanceof AlterAction.RenameColumn(String oldName, String newName)
+                    && table.findColumnPosition(oldName) >= 0) {
+                columns.add(table.getColumns()
+                        .get(table.findColumnPosition(oldName))
+                        .withName(newName));
             }
         }
         columns.addAll(table.getColumns());
-        SqlType from = TableExpressions.bindText(expression.text(), columns).type();
+        return columns;
+    }
+
+    private void checkExpression(ColumnDefinition column, StoredExpression expression) {
+        SqlType from =
+                TableExpressions.bindText(expression.text(), listOperands()).type();
         SqlType to = resolveType(column);
+        Predicate<Object> equalValues = EqualConversions.findEqualValues(from, to);
         // The number of fractional digits in the text of a computed number differs.
         if ((to.isString() && from.kind() == TypeKind.DECIMAL)
-                || !EqualConversions.findEqualValues(from, to).equals(EqualConversions.ALL_VALUES)) {
+                || equalValues.equals(EqualConversions.NO_VALUES)
+                || !(equalValues.equals(EqualConversions.ALL_VALUES)
+                        || computesOnly.test(expression.text(), equalValues))) {
             throw createError(
                     table,
                     column.name(),

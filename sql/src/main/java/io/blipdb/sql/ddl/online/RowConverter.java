@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +142,11 @@ public final class RowConverter {
         Column column = mapping.column();
         Expression expression = mapping.expression();
         if (expression != null) {
-            return assignValue(column, expression.evaluate(row, context), expression.type());
+            Object computed = expression.evaluate(row, context);
+            if (computed != null && isLogged()) {
+                checkComputedValue(column, computed, expression.type());
+            }
+            return assignValue(column, computed, expression.type());
         }
         if (mapping.sourcePosition() < 0) {
             return column.isRowId() ? HiddenRowId.generate() : mapping.missingValue();
@@ -151,6 +156,17 @@ public final class RowConverter {
         return !isRebuild() || isMigration() || sourceType.equals(column.type())
                 ? value
                 : convertValue(column, value, sourceType);
+    }
+
+    /** {@link ReplicatedValues} has judged the conversions whose outcome does not depend on the value. */
+    private void checkComputedValue(Column column, Object value, SqlType type) {
+        Predicate<Object> equalValues = EqualConversions.findEqualValues(type, column.type());
+        if (column.source().kind() != ValueSource.Kind.GENERATED_VIRTUAL
+                && !column.isHidden()
+                && !equalValues.equals(EqualConversions.NO_VALUES)
+                && !equalValues.test(value)) {
+            throw ReplicatedValues.createConversionError(source, column.name(), type, column.type());
+        }
     }
 
     /** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */

@@ -7,6 +7,8 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.function.Predicate;
@@ -24,6 +26,7 @@ public final class EqualConversions {
     private static final Pattern DECIMAL_TEXT = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Pattern DATE_TEXT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern DATETIME_TEXT = Pattern.compile(DATE_TEXT + "( \\d\\d:\\d\\d:\\d\\d)?");
+    private static final LocalTime LAST_SECOND = LocalTime.of(23, 59, 59);
 
     private EqualConversions() {}
 
@@ -94,6 +97,11 @@ public final class EqualConversions {
 
     /** MySQL rounds a fraction that MariaDB truncates, so they agree on one that rounds down. */
     private static boolean roundsDown(Object value, SqlType to) {
+        if (to.kind() == TypeKind.DATE
+                && value instanceof LocalDateTime moment
+                && moment.toLocalTime().isBefore(LAST_SECOND)) {
+            return true;
+        }
         int nanos = switch (value) {
             case TemporalAccessor moment
             when moment.isSupported(ChronoField.NANO_OF_SECOND) -> moment.get(ChronoField.NANO_OF_SECOND);
