@@ -26,6 +26,7 @@ class ComputedColumnMetadataTest {
             SELECT MAX(state) FROM test.t | true | 4
             SELECT state FROM test.t UNION ALL SELECT state FROM test.t | true | 4
             SELECT * FROM (SELECT COALESCE(state, state) FROM test.t) computed | true | 4
+            SELECT * FROM (SELECT MAX(state) FROM test.t) materialized | true | 1
             SELECT detail FROM test.t | true | 4294967295
             SELECT JSON_ARRAY(state) FROM test.t | false | 4294967295
             """)

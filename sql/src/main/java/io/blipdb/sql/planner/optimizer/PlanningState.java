@@ -34,6 +34,7 @@ public final class PlanningState {
     private final BitSet unroundedSlots = new BitSet();
     private final BitSet explicitCollationSlots = new BitSet();
     private final BitSet aggregateOutputSlots = new BitSet();
+    private final BitSet extremumOutputSlots = new BitSet();
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
     private @Nullable QueryBody clientBlock;
     private double largestJoinRowCount;
@@ -166,6 +167,11 @@ public final class PlanningState {
     /** Returns {@code column} as another query block reads it. Only its own block sees an aggregate's digits beyond its scale. */
     public Expression roundIfAggregate(RowValue column) {
         return aggregateOutputSlots.get(column.index()) ? Coercions.roundToScale(column) : column;
+    }
+
+    /** Returns the mutable set of the slots of the select items that are a call of MIN or MAX. */
+    public BitSet getExtremumOutputSlots() {
+        return extremumOutputSlots;
     }
 
     /** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */

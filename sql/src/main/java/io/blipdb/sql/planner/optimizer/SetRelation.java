@@ -67,7 +67,7 @@ public final class SetRelation implements Relation {
         for (Relation operand : operands) {
             ResultColumn column = operand.getColumns().get(position).description();
             if (column.origin() == null
-                    || column.origin().tableName().isEmpty()
+                    || column.origin().databaseName().isEmpty()
                     || !column.type().isString()) {
                 return;
             }

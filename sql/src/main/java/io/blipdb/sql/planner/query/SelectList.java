@@ -141,6 +141,10 @@ final class SelectList {
         if (ExpressionNodes.combinesRows(nodes.get(outputs.size()))) {
             scope.getState().addAggregateOutput(slot);
         }
+        if (nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall call
+                && (call.name().equalsIgnoreCase("MIN") || call.name().equalsIgnoreCase("MAX"))) {
+            scope.getState().getExtremumOutputSlots().set(slot);
+        }
         ResultColumn description = new ResultColumn(
                 names.get(outputs.size()),
                 expression.type(),
@@ -158,8 +162,12 @@ final class SelectList {
         }
         String alias = column.table().getAlias();
         ResultColumn.Origin origin = column.getDescription().origin();
+        // In MySQL's materialized table, MIN and MAX are table columns with the declared type of their argument.
+        int slot =
+                column.table().getRelation().getColumns().get(column.position()).slot();
+        String derivedTableName = scope.getState().getExtremumOutputSlots().get(slot) ? alias : "";
         return origin == null
-                ? new ResultColumn.Origin("", alias, "", column.getName(), false, false, false, false)
+                ? new ResultColumn.Origin("", alias, derivedTableName, column.getName(), false, false, false, false)
                 : new ResultColumn.Origin(
                         origin.databaseName(),
                         alias,
