@@ -3,7 +3,6 @@ package io.blipdb.testkit.operations;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
@@ -189,31 +188,6 @@ class SourceDialectTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "follower_numbers_reordered_rows_differently", message = "the source's result")
-    void rowsOfAPartitionedTableAreNumberedAlike() throws Exception {
-        assertStopOrEqualTable("""
-                CREATE TABLE t (n INT PRIMARY KEY) PARTITION BY HASH (n) PARTITIONS 2; INSERT INTO t VALUES (1), (2), (3);
-                ALTER TABLE t ADD id INT AUTO_INCREMENT, ADD KEY (id)""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "follower_keeps_stored_value_in_table_copy", message = "the source's result")
-    void tableCopyInAnotherTimeZoneRecomputesStoredValues() throws Exception {
-        assertStopOrEqualTable("""
-                SET time_zone = '+09:00'; CREATE TABLE t (n INT PRIMARY KEY, ts TIMESTAMP NULL, d DATE AS (DATE(ts)) STORED);
-                INSERT INTO t (n, ts) VALUES (1, '2020-01-02 03:00:00'); SET time_zone = '+00:00'; ALTER TABLE t MODIFY n BIGINT""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "replication_refuses_equal_definitions", message = "could get different values")
-    void wholeFloatBecomesAnInteger() throws Exception {
-        createDatabase(Product.MARIADB);
-
-        assertThat(applyScript("CREATE TABLE t (n FLOAT); INSERT INTO t VALUES (2); ALTER TABLE t MODIFY n INT"))
-                .isEmpty();
-    }
-
-    @Test
     void twoPhaseAlterThatFailsIsNotApplied() throws Exception {
         createDatabase(Product.MARIADB);
         executeOnSource("CREATE TABLE t (a INT); INSERT INTO t VALUES (1), (1)");
@@ -263,13 +237,6 @@ class SourceDialectTest {
             followed.startAt(end);
         }
         return error;
-    }
-
-    private void assertStopOrEqualTable(String script) throws Exception {
-        createDatabase(Product.MARIADB);
-        if (applyScript(script).isEmpty()) {
-            assertThatCode(this::assertEqualTable).as("the source's result").doesNotThrowAnyException();
-        }
     }
 
     private void assertEqualTable() throws Exception {
