@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which one node answers otherwise than a real MySQL 8.4. */
@@ -240,5 +241,31 @@ class SqlKnownIssuesTest {
                 SET time_zone = '+09:00';
                 ALTER TABLE sale MODIFY price DECIMAL(12, 2);
                 SELECT sold_on FROM sale""");
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "optional_filter_fails_strict_update",
+            message = "MySQL: \\d+ affected, BlipDB: error 1292")
+    void emptyParameterOfAnOptionalFilterIsNotConverted() throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                PREPARE move_entries FROM "UPDATE entry SET event_id = 0 WHERE ? = '' OR id = ?";
+                SET @id = '';
+                EXECUTE move_entries USING @id, @id""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    IF(price > 0, ?, price) | free
+                    COALESCE(?, details)    | [1,2]
+                    """)
+    @ExpectedFailure(issue = "text_parameter_of_conditional_is_converted", message = "MySQL: \\[.*], BlipDB: \\[")
+    void textParameterOfAConditionalIsReturnedAsItIs(String expression, String value) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (price DECIMAL(5, 2), details JSON);
+                INSERT INTO seat VALUES (1, NULL);
+                PREPARE read_seat FROM 'SELECT CONCAT(%s) FROM seat';
+                SET @value = '%s';
+                EXECUTE read_seat USING @value""".formatted(expression, value));
     }
 }

@@ -188,6 +188,22 @@ class SourceDialectTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "follower_numbers_partitioned_rows", message = "the source's ids")
+    void rowsOfAPartitionedTableAreNumberedAlike() throws Exception {
+        createDatabase(Product.MARIADB);
+
+        String error = applyScript("""
+                CREATE TABLE t (n INT PRIMARY KEY) PARTITION BY HASH (n) PARTITIONS 2; INSERT INTO t VALUES (1), (2), (3);
+                ALTER TABLE t ADD id INT AUTO_INCREMENT, ADD KEY (id)""");
+
+        if (error.isEmpty()) {
+            assertThat(executeSql(followed.getNode(), "SELECT id FROM " + database + ".t ORDER BY n"))
+                    .as("the source's ids")
+                    .containsExactly("2", "1", "3");
+        }
+    }
+
+    @Test
     void twoPhaseAlterThatFailsIsNotApplied() throws Exception {
         createDatabase(Product.MARIADB);
         executeOnSource("CREATE TABLE t (a INT); INSERT INTO t VALUES (1), (1)");
