@@ -2,6 +2,7 @@ package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -267,5 +268,22 @@ class SqlKnownIssuesTest {
                 PREPARE read_seat FROM 'SELECT CONCAT(%s) FROM seat';
                 SET @value = '%s';
                 EXECUTE read_seat USING @value""".formatted(expression, value));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "load_data_subquery_reuses_first_row", message = "MySQL: \\[7, 8], BlipDB: \\[7, 7]")
+    void loadEvaluatesASubqueryForEachLine(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("concerts.tsv"), "1\thall\n2\tpark\n");
+        String script = """
+                CREATE TABLE venue (id INT PRIMARY KEY, name VARCHAR(9));
+                INSERT INTO venue VALUES (7, 'hall'), (8, 'park');
+                CREATE TABLE concert (id INT PRIMARY KEY, venue_id INT);
+                LOAD DATA LOCAL INFILE '%s' INTO TABLE concert (id, @name)
+                    SET venue_id = (SELECT id FROM venue WHERE name = @name);
+                SELECT venue_id FROM concert ORDER BY id""".formatted(file);
+        servers.assertSameResult(
+                "mysql",
+                "allowLoadLocalInfile=true",
+                connector -> connector.openSession().executeScript(script));
     }
 }
