@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a source committed at once. Without {@code definition} and {@code rowEvents} it only moves the position.
  *
  * @param definition precedes the rows; both are present for CREATE TABLE ... SELECT
+ * @param isNontransactional whether the rows belong to tables of an engine without transactions
  * @param gtid empty if the source assigned none
  * @param timestampMillis 0 for an event between transactions
  * @param sizeBytes the size in the binary log
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceTransaction(
         @Nullable QueryEvent definition,
         List<RowEvent> rowEvents,
+        boolean isNontransactional,
         String gtid,
         SourcePosition end,
         long timestampMillis,

@@ -4,6 +4,7 @@ import com.github.shyiko.mysql.binlog.GtidSet;
 import com.github.shyiko.mysql.binlog.MariadbGtidSet;
 import com.github.shyiko.mysql.binlog.event.Event;
 import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
+import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.GtidEventData;
 import com.github.shyiko.mysql.binlog.event.MariadbGtidEventData;
 import com.github.shyiko.mysql.binlog.event.RotateEventData;
@@ -43,6 +44,9 @@ final class TransactionAssembler {
     private String gtid = "";
     private long sizeBytes;
 
+    /** MariaDB's flag. It ends a transaction of InnoDB without an XID if that has also read an Aria table. */
+    private boolean isMarkedTransactional;
+
     TransactionAssembler(SourcePosition start) {
         this.position = start;
     }
@@ -74,6 +78,7 @@ final class TransactionAssembler {
                         Integer.toUnsignedString((int) data.getDomainId()) + "-" + header.getServerId() + "-"
                                 + data.getSequence(),
                         (data.getFlags() & MariadbGtidEventData.FL_STANDALONE) == 0 ? State.OPEN : State.ANNOUNCED);
+                isMarkedTransactional = (data.getFlags() & MariadbGtidEventData.FL_TRANSACTIONAL) != 0;
             }
             case QUERY -> {
                 requireTransaction();
@@ -188,6 +193,7 @@ final class TransactionAssembler {
         var transaction = new SourceTransaction(
                 definition,
                 List.copyOf(rowEvents),
+                header.getEventType() != EventType.XID && !isMarkedTransactional,
                 gtid,
                 position,
                 state == State.IDLE ? 0 : header.getTimestamp(),
@@ -203,5 +209,6 @@ final class TransactionAssembler {
         eventCountsBySavepoint.clear();
         gtid = "";
         sizeBytes = 0;
+        isMarkedTransactional = false;
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param collationVersion the version of the collations of {@code columns}; absent in the records of release 0.1.0
  * @param hasCurrentCaseMapping true if no virtual column holds a result of release 0.1.0's UPPER or LOWER, which the
  *     migration of release 0.2.0 could keep; absent in the records of both
+ * @param declaredStorage absent in the records of both too, which tell only of RANGE and LIST partitions
  */
 public record TableDefinition(
         QualifiedName name,
@@ -32,7 +33,8 @@ public record TableDefinition(
         @Nullable SchemaChange pendingChange,
         CollationVersion collationVersion,
         @Nullable MigrationFailure migrationFailure,
-        @Nullable Boolean hasCurrentCaseMapping) {
+        @Nullable Boolean hasCurrentCaseMapping,
+        DeclaredStorage declaredStorage) {
 
     public TableDefinition {
         CollationVersion version = requireNonNullElse(collationVersion, CollationVersion.VERSION_1);
@@ -43,6 +45,9 @@ public record TableDefinition(
         indexes = List.copyOf(indexes);
         foreignKeys = List.copyOf(foreignKeys);
         checks = List.copyOf(checks);
+        declaredStorage = requireNonNullElse(
+                declaredStorage,
+                DeclaredStorage.DEFAULT.withPartitioning(!checks.stream().allMatch(CheckConstraint::isDeclared)));
     }
 
     public TableDefinition withPendingChange(@Nullable SchemaChange change) {
@@ -82,6 +87,7 @@ public record TableDefinition(
                 change,
                 version,
                 failure,
-                isCaseMappingCurrent);
+                isCaseMappingCurrent,
+                declaredStorage);
     }
 }

@@ -10,6 +10,7 @@ import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.binlog.QuerySettings;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
@@ -49,9 +50,9 @@ final class DefinitionCheck {
 
     static void requireEqualEffect(SourceDefinition definition, Catalog catalog, Transaction transaction) {
         if (definition.statement() instanceof SchemaStatement.CreateTable create
-                && SourceTables.isNonInnoDb(create.options())
+                && StorageEngines.isSubstituted(create.options().engine())
                 && create.elements().stream().anyMatch(ForeignKeyDefinition.class::isInstance)) {
-            throw createEngineError();
+            throw SourceTables.createEngineError();
         }
         if (definition.statement() instanceof SchemaStatement.AlterTable alter) {
             Table table = catalog.getTable(definition.resolveTable(alter.name()));
@@ -75,10 +76,10 @@ final class DefinitionCheck {
     }
 
     private void checkForeignKeys(SchemaStatement.AlterTable alter) {
-        if (sourceTables.isNonInnoDbAfter(alter, table.getQualifiedName())
+        if (sourceTables.isNonInnoDbAfter(alter, table)
                 && actions.stream()
                         .anyMatch(action -> action instanceof AlterAction.AddConstraint(ForeignKeyDefinition _))) {
-            throw createEngineError();
+            throw SourceTables.createEngineError();
         }
     }
 
@@ -144,13 +145,8 @@ final class DefinitionCheck {
         });
     }
 
-    /** InnoDB numbers the rows in the order of its clustered index, which may be a unique key. */
     private void checkNumbering(ColumnDefinition column) {
-        boolean isOrdered = !table.hasHiddenPrimaryKey()
-                || sourceTables
-                        .orderedKeyspaceIds()
-                        .contains(table.getPrimaryIndex().keyspaceId());
-        if (!isOrdered || sourceTables.nonInnoDbNames().contains(table.getQualifiedName())) {
+        if (!sourceTables.hasKnownOrder(table)) {
             throw createError(column.name(), "numbering rows whose order on the source is unknown");
         }
         if (!settings.hasConsecutiveIds()) {
@@ -180,9 +176,5 @@ final class DefinitionCheck {
 
     private SqlException createError(String columnName, String operation) {
         return ReplicatedValues.createError(table, columnName, operation);
-    }
-
-    private static SqlException createEngineError() {
-        return SqlException.unsupported("replicating a foreign key that the table's engine ignores on the source");
     }
 }

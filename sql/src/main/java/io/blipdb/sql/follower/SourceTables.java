@@ -5,8 +5,11 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.binlog.RowEvent;
 import io.blipdb.sql.binlog.SourceTransaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.DeclaredStorage;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
@@ -14,11 +17,13 @@ import io.blipdb.sql.parser.tree.TableOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log has told about the source's tables beyond what the catalog holds. It commits with the position.
  *
- * @param nonInnoDbNames the tables with another engine, which ignores foreign keys and keeps its rows in another order
+ * @param nonInnoDbNames the tables whose rows were logged outside transactions, whatever engine their definitions name.
+ *     Such an engine ignores foreign keys and keeps its rows in another order.
  * @param orderedKeyspaceIds the tables without a primary key that one transaction has filled. Only their rows are known to
  *     be in the source's order, because the log has concurrent transactions in the order of their commits.
  */
@@ -29,18 +34,10 @@ record SourceTables(Set<QualifiedName> nonInnoDbNames, Set<Integer> orderedKeysp
     SourceTables addDefinition(SourceDefinition definition, Catalog catalog) {
         Set<QualifiedName> names = new HashSet<>(nonInnoDbNames);
         switch (definition.statement()) {
-            case SchemaStatement.CreateTable create ->
-                putEngine(
-                        names,
-                        definition.resolveTable(create.name()),
-                        create.ifExists(),
-                        isNonInnoDb(create.options()));
-            case SchemaStatement.CreateTableLike create ->
-                putEngine(
-                        names,
-                        definition.resolveTable(create.name()),
-                        create.ifExists(),
-                        names.contains(definition.resolveTable(create.source())));
+            case SchemaStatement.CreateTable create when create.ifExists() == ExistingTableAction.REPLACE ->
+                names.remove(definition.resolveTable(create.name()));
+            case SchemaStatement.CreateTableLike create when create.ifExists() == ExistingTableAction.REPLACE ->
+                names.remove(definition.resolveTable(create.name()));
             case SchemaStatement.RenameTable statement -> {
                 for (SchemaStatement.TableRename rename : statement.renames()) {
                     if (names.remove(definition.resolveTable(rename.oldName()))) {
@@ -50,8 +47,7 @@ record SourceTables(Set<QualifiedName> nonInnoDbNames, Set<Integer> orderedKeysp
             }
             case SchemaStatement.AlterTable alter -> {
                 QualifiedName name = definition.resolveTable(alter.name());
-                names.remove(name);
-                if (isNonInnoDbAfter(alter, name)) {
+                if (names.remove(name) && findEngine(alter) == null) {
                     for (AlterAction action : alter.actions()) {
                         if (action instanceof AlterAction.RenameTo rename) {
                             name = definition.resolveTable(rename.newName());
@@ -73,61 +69,87 @@ record SourceTables(Set<QualifiedName> nonInnoDbNames, Set<Integer> orderedKeysp
         return new SourceTables(names, keyspaceIds);
     }
 
-    /** Returns the state after {@code batch}, none of whose rows {@code transaction} has yet. */
+    /**
+     * Returns the state after {@code batch}, none of whose rows {@code transaction} has yet. Throws if these show that the source
+     * ignores a foreign key.
+     */
     SourceTables addRows(List<SourceTransaction> batch, Catalog catalog, Transaction transaction) {
+        Set<QualifiedName> names = new HashSet<>(nonInnoDbNames);
         Set<Integer> keyspaceIds = new HashSet<>(orderedKeyspaceIds);
         Set<Integer> filledIds = new HashSet<>();
         for (SourceTransaction source : batch) {
-            for (int keyspaceId : findKeylessInsertTargets(source, catalog)) {
-                if (filledIds.add(keyspaceId) && isEmpty(keyspaceId, transaction)) {
+            for (Table table : findInsertTargets(source, catalog)) {
+                if (source.isNontransactional()) {
+                    if (!table.getForeignKeys().isEmpty()) {
+                        throw createEngineError();
+                    }
+                    names.add(table.getQualifiedName());
+                }
+                int keyspaceId = table.getPrimaryIndex().keyspaceId();
+                if (keepsInsertionOrder(table)
+                        && !source.isNontransactional()
+                        && filledIds.add(keyspaceId)
+                        && isEmpty(keyspaceId, transaction)) {
                     keyspaceIds.add(keyspaceId);
                 } else {
                     keyspaceIds.remove(keyspaceId);
                 }
             }
         }
-        return new SourceTables(nonInnoDbNames, keyspaceIds);
+        return new SourceTables(names, keyspaceIds);
     }
 
-    boolean isNonInnoDbAfter(SchemaStatement.AlterTable alter, QualifiedName name) {
-        boolean result = nonInnoDbNames.contains(name);
+    /** Returns whether the source reads the rows of {@code table} in the same order as this cluster. */
+    boolean hasKnownOrder(Table table) {
+        return !isNonInnoDb(table)
+                && !table.getDefinition().declaredStorage().isPartitioned()
+                && (!table.hasHiddenPrimaryKey()
+                        || orderedKeyspaceIds.contains(table.getPrimaryIndex().keyspaceId()));
+    }
+
+    boolean isNonInnoDbAfter(SchemaStatement.AlterTable alter, Table table) {
+        String engine = findEngine(alter);
+        return engine == null ? isNonInnoDb(table) : StorageEngines.isSubstituted(engine);
+    }
+
+    static SqlException createEngineError() {
+        return SqlException.unsupported("replicating a foreign key that the table's engine ignores on the source");
+    }
+
+    private boolean isNonInnoDb(Table table) {
+        return table.getDefinition().declaredStorage().hasOtherEngine()
+                || nonInnoDbNames.contains(table.getQualifiedName());
+    }
+
+    private static @Nullable String findEngine(SchemaStatement.AlterTable alter) {
+        String engine = null;
         for (AlterAction action : alter.actions()) {
             if (action instanceof AlterAction.SetOptions(TableOptions options) && options.engine() != null) {
-                result = isNonInnoDb(options);
+                engine = options.engine();
             }
         }
-        return result;
+        return engine;
     }
 
-    static boolean isNonInnoDb(TableOptions options) {
-        return options.engine() != null && !options.engine().equalsIgnoreCase("InnoDB");
-    }
-
-    /** After IF NOT EXISTS, the table may be an older one. */
-    private static void putEngine(
-            Set<QualifiedName> names, QualifiedName name, ExistingTableAction ifExists, boolean isNonInnoDb) {
-        if (isNonInnoDb) {
-            names.add(name);
-        } else if (ifExists != ExistingTableAction.KEEP) {
-            names.remove(name);
-        }
-    }
-
-    private static Set<Integer> findKeylessInsertTargets(SourceTransaction source, Catalog catalog) {
-        Set<Integer> keyspaceIds = new HashSet<>();
+    private static Set<Table> findInsertTargets(SourceTransaction source, Catalog catalog) {
+        Set<Table> tables = new HashSet<>();
         for (RowEvent event : source.rowEvents()) {
             Table table = catalog.findTable(
                     new QualifiedName(event.table().getDatabase(), event.table().getTable()));
-            if (event.kind() == RowEvent.Kind.INSERT && table != null && keepsInsertionOrder(table)) {
-                keyspaceIds.add(table.getPrimaryIndex().keyspaceId());
+            if (event.kind() == RowEvent.Kind.INSERT && table != null) {
+                tables.add(table);
             }
         }
-        return keyspaceIds;
+        return tables;
     }
 
-    /** InnoDB sorts the rows by a unique key of NOT NULL columns, and they stay in that order after the key is dropped. */
+    /**
+     * Another engine, partitions and a unique key of NOT NULL columns each reorder the rows, which stay in that order after its
+     * removal.
+     */
     private static boolean keepsInsertionOrder(Table table) {
         return table.hasHiddenPrimaryKey()
+                && table.getDefinition().declaredStorage().equals(DeclaredStorage.DEFAULT)
                 && table.getDeclaredIndexes().stream()
                         .noneMatch(index -> index.unique()
                                 && index.getColumnPositions().stream()

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,16 +110,7 @@ class SourceDialectTest {
                 INSERT INTO t VALUES (1, 1234567.89, 1234567.89, 1.0005, 0.1e0 + 0.2e0, JSON_ARRAY(1.50, DATE '2020-01-02')),
                   (2, 0.123456789, 0.1, 123456789012345.678, -0e0, JSON_ARRAY(CAST(1 AS UNSIGNED))), (3, 1e-40, 0, 0, 1e300, NULL);
                 CREATE TABLE keyed LIKE t; ALTER TABLE keyed ADD PRIMARY KEY (id); INSERT INTO keyed SELECT * FROM t""");
-        assertThat(applyScript("DO 0")).isEmpty();
-        Path dump = directory.resolve(database + ".sql");
-        Operator.runProcess(
-                0,
-                Operator.createClientCommand(
-                        "mariadb-dump", followed.getSource().getPort(), "", "--result-file=" + dump, database));
-        Operator.runProcess(
-                0,
-                Operator.createClientCommand("mariadb", followed.getNode(), database)
-                        .redirectInput(dump.toFile()));
+        copyDatabase();
 
         assertThat(applyScript("UPDATE t SET id = id + 10; DELETE FROM keyed")).isEmpty();
         assertEqualTable();
@@ -173,34 +163,16 @@ class SourceDialectTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "follower_assumes_innodb", message = "a cascade that the source lacks")
-    void foreignKeyOfATableWithAnUnloggedEngineDoesNotCascade() throws Exception {
+    void foreignKeyOfADumpedMyIsamTableStopsReplication() throws Exception {
         createDatabase(Product.MARIADB);
+        executeOnSource("""
+                SET sql_log_bin = 0; CREATE TABLE p (id INT PRIMARY KEY); CREATE TABLE t (p_id INT) ENGINE = MyISAM;
+                INSERT INTO p VALUES (1); INSERT INTO t VALUES (1)""");
+        copyDatabase();
 
-        String error = applyScript("""
-                CREATE TABLE p (id INT PRIMARY KEY); SET default_storage_engine = MyISAM;
-                CREATE TABLE t (p_id INT); INSERT INTO p VALUES (1); INSERT INTO t VALUES (1);
-                ALTER TABLE t ADD FOREIGN KEY (p_id) REFERENCES p (id) ON DELETE CASCADE; DELETE FROM p""");
-
-        assertThat(executeSql(followed.getNode(), "SELECT * FROM " + database + ".t"))
-                .as("a cascade that the source lacks, after the error '%s'", error)
-                .containsExactly("1");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "follower_numbers_partitioned_rows", message = "the source's ids")
-    void rowsOfAPartitionedTableAreNumberedAlike() throws Exception {
-        createDatabase(Product.MARIADB);
-
-        String error = applyScript("""
-                CREATE TABLE t (n INT PRIMARY KEY) PARTITION BY HASH (n) PARTITIONS 2; INSERT INTO t VALUES (1), (2), (3);
-                ALTER TABLE t ADD id INT AUTO_INCREMENT, ADD KEY (id)""");
-
-        if (error.isEmpty()) {
-            assertThat(executeSql(followed.getNode(), "SELECT id FROM " + database + ".t ORDER BY n"))
-                    .as("the source's ids")
-                    .containsExactly("2", "1", "3");
-        }
+        assertThat(applyScript("ALTER TABLE t ADD FOREIGN KEY (p_id) REFERENCES p (id) ON DELETE CASCADE; DELETE FROM p"))
+                .contains("engine ignores");
+        assertEqualTable();
     }
 
     @Test
@@ -238,6 +210,20 @@ class SourceDialectTest {
     private void createDatabase(Product product) throws Exception {
         followed = PAIRS.get(product);
         followed.getSource().executeSql("CREATE DATABASE " + database);
+    }
+
+    /** Loads a dump of the tables that the source has created without logging them. */
+    private void copyDatabase() throws Exception {
+        assertThat(applyScript("DO 0")).isEmpty();
+        Path dump = directory.resolve(database + ".sql");
+        Operator.runProcess(
+                0,
+                Operator.createClientCommand(
+                        "mariadb-dump", followed.getSource().getPort(), "", "--result-file=" + dump, database));
+        Operator.runProcess(
+                0,
+                Operator.createClientCommand("mariadb", followed.getNode(), database)
+                        .redirectInput(dump.toFile()));
     }
 
     private void executeOnSource(String script) throws Exception {

@@ -8,6 +8,7 @@ import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.binder.table.ExpressionRules;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.DeclaredStorage;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.Index;
@@ -52,6 +53,7 @@ public final class TableDraft {
     private Collation collation;
     private CollationVersion collationVersion = CollationVersion.VERSION_2;
     private String comment = "";
+    private DeclaredStorage declaredStorage = DeclaredStorage.DEFAULT;
     private int nextSlot;
     private boolean resetsAutoIncrement;
 
@@ -70,6 +72,7 @@ public final class TableDraft {
         draft.constraints.checks.addAll(definition.checks());
         draft.collationVersion = definition.collationVersion();
         draft.comment = definition.comment();
+        draft.declaredStorage = definition.declaredStorage();
         draft.nextSlot = definition.nextSlot();
         return draft;
     }
@@ -107,7 +110,7 @@ public final class TableDraft {
     public void applyOptions(TableOptions options) {
         String engine = options.engine();
         if (engine != null) {
-            StorageEngines.checkName(engine);
+            declaredStorage = declaredStorage.withEngine(StorageEngines.checkName(engine));
         }
         collation = DataTypes.resolveCollation(options.characterSet(), options.collation(), collation);
         comment = requireNonNullElse(options.comment(), comment);
@@ -116,7 +119,7 @@ public final class TableDraft {
 
     /** Warns that a table which was declared with another engine is transactional. */
     void reportEngineSubstitution(TableOptions options, EvaluationContext context) {
-        if (options.engine() != null && !options.engine().equalsIgnoreCase("InnoDB")) {
+        if (StorageEngines.isSubstituted(options.engine())) {
             context.addWarning(
                     ErrorCode.WARN_USING_OTHER_HANDLER,
                     ErrorCode.WARN_USING_OTHER_HANDLER.formatMessage("InnoDB", name.name()));
@@ -177,7 +180,8 @@ public final class TableDraft {
                 null,
                 collationVersion,
                 null,
-                source == null || Boolean.TRUE.equals(source.getDefinition().hasCurrentCaseMapping())));
+                source == null || Boolean.TRUE.equals(source.getDefinition().hasCurrentCaseMapping()),
+ declaredStorage));
         table.getChecks().stream()
                 .filter(CheckConstraint::isDeclared)
                 .map(CheckConstraint::name)
@@ -257,6 +261,7 @@ public final class TableDraft {
         int position = Iterables.indexOf(constraints.checks, check -> !check.isDeclared());
         PartitionScheme previous =
                 position < 0 ? null : constraints.checks.remove(position).partitionScheme();
+        declaredStorage = declaredStorage.withPartitioning(partitioning != null);
         if (partitioning == null) {
             return;
         }
