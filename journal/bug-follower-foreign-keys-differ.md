@@ -8,7 +8,7 @@
 
 **Fix.** `SourceDialect` rewrites a statement so that it spells out what the source implied. The text is rewritten, not the tree, because the cluster's own binary log passes the text on. The same step gives `CHARSET utf8mb4` the source's collation, which decides what a cascade matches, and makes MariaDB's `JSON` the text column that its dumps have.
 
-A foreign key of a table with another engine stops replication. The catalog has no engines, and Hibernate adds keys by a later `ALTER TABLE`, so `SourceTables` records the engines that followed statements name. The engine of a table from a dump stays unknown; Galera replicates only InnoDB.
+A foreign key of a table with another engine stops replication. The catalog has no engines, and Hibernate adds keys by a later `ALTER TABLE`, so `SourceTables` records the engines that followed statements name. Other engines needed [a second fix](bug-follower-assumes-innodb.md).
 
 A cascade also recomputed the child's generated columns in the applier's time zone. It now keeps those that do not depend on the key.
 

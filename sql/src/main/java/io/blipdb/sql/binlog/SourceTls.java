@@ -15,6 +15,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -26,14 +27,14 @@ import javax.net.ssl.TrustManagerFactory;
 public record SourceTls(boolean isRequired, String authorityFile, boolean verifiesHostName) {
     public static final SourceTls DEFAULT = new SourceTls(true, "", true);
 
-    /** The library's own host name check uses reverse DNS, so the handshake performs it instead. */
+    /** The library's own sockets have only TLS 1.2, and its host name check uses reverse DNS. */
     void configureClient(BinaryLogClient client, String host) throws IOException {
         client.setSSLMode(isRequired ? SSLMode.REQUIRED : SSLMode.PREFERRED);
-        if (!verifiesHostName && authorityFile.isEmpty()) {
-            return;
-        }
-        SSLSocketFactory factory =
-                authorityFile.isEmpty() ? (SSLSocketFactory) SSLSocketFactory.getDefault() : loadSocketFactory();
+        SSLSocketFactory factory = !authorityFile.isEmpty()
+                ? loadSocketFactory()
+                : verifiesHostName
+                        ? (SSLSocketFactory) SSLSocketFactory.getDefault()
+                        : createSocketFactory(new UnverifyingTrustManager());
         client.setSslSocketFactory(socket -> {
             try {
                 var tlsSocket = (SSLSocket) factory.createSocket(socket, host, socket.getPort(), true);
@@ -60,12 +61,20 @@ public record SourceTls(boolean isRequired, String authorityFile, boolean verifi
             }
             var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trustManagers.init(authorities);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context.getSocketFactory();
+            return createSocketFactory(trustManagers.getTrustManagers());
         } catch (GeneralSecurityException _) {
             // The cause may quote the file, which need not be a certificate.
             throw new IOException("SOURCE_SSL_CA " + file + " holds no valid certificate");
+        }
+    }
+
+    private static SSLSocketFactory createSocketFactory(TrustManager... trustManagers) throws IOException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers, null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException failure) {
+            throw new IOException(failure);
         }
     }
 }

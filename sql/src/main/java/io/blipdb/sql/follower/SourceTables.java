@@ -34,9 +34,11 @@ record SourceTables(Set<QualifiedName> nonInnoDbNames, Set<Integer> orderedKeysp
     SourceTables addDefinition(SourceDefinition definition, Catalog catalog) {
         Set<QualifiedName> names = new HashSet<>(nonInnoDbNames);
         switch (definition.statement()) {
-            case SchemaStatement.CreateTable create when create.ifExists() == ExistingTableAction.REPLACE ->
+            case SchemaStatement.CreateTable create
+            when create.ifExists() == ExistingTableAction.REPLACE ->
                 names.remove(definition.resolveTable(create.name()));
-            case SchemaStatement.CreateTableLike create when create.ifExists() == ExistingTableAction.REPLACE ->
+            case SchemaStatement.CreateTableLike create
+            when create.ifExists() == ExistingTableAction.REPLACE ->
                 names.remove(definition.resolveTable(create.name()));
             case SchemaStatement.RenameTable statement -> {
                 for (SchemaStatement.TableRename rename : statement.renames()) {

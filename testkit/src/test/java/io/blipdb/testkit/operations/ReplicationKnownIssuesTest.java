@@ -55,27 +55,6 @@ class ReplicationKnownIssuesTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(issue = "follower_lacks_unverified_tls_1_3", message = "the connection's error")
-    void sourceThatOffersOnlyTls13IsFollowedWithoutVerification() throws Exception {
-        try (var followed = new FollowedSource(Product.MYSQL, directory, "UTC");
-                Connection connection = Operator.openConnection(followed.getNode())) {
-            followed.getSource().executeSql("SET GLOBAL tls_version = 'TLSv1.3'; ALTER INSTANCE RELOAD TLS");
-            followed.startAt(followed.getSource().readLogEnd());
-            followed.getSource().executeSql("CREATE DATABASE shop");
-            Operator.waitUntil(
-                    "the follower fails or applies",
-                    () -> !SourceServer.readReplicaStatus(connection)
-                                    .get("Last_IO_Error")
-                                    .isEmpty()
-                            || executeSql(connection, "SHOW DATABASES").contains("shop"));
-
-            assertThat(SourceServer.readReplicaStatus(connection).get("Last_IO_Error"))
-                    .as("the connection's error")
-                    .isEmpty();
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {

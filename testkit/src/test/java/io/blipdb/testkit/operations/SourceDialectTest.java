@@ -170,7 +170,8 @@ class SourceDialectTest {
                 INSERT INTO p VALUES (1); INSERT INTO t VALUES (1)""");
         copyDatabase();
 
-        assertThat(applyScript("ALTER TABLE t ADD FOREIGN KEY (p_id) REFERENCES p (id) ON DELETE CASCADE; DELETE FROM p"))
+        assertThat(applyScript(
+                        "ALTER TABLE t ADD FOREIGN KEY (p_id) REFERENCES p (id) ON DELETE CASCADE; DELETE FROM p"))
                 .contains("engine ignores");
         assertEqualTable();
     }

@@ -281,6 +281,26 @@ class SourceReplicationTest {
         Operator.waitUntil("TLS fails", () -> readStatus("Last_IO_Error").contains("does not support SSL"));
     }
 
+    @Test
+    void sourceThatOffersOnlyTls13IsFollowedWithoutVerification(@TempDir Path directory) throws Exception {
+        try (var followed = new FollowedSource(Product.MYSQL, directory, "UTC");
+                Connection connection = Operator.openConnection(followed.getNode())) {
+            followed.getSource().executeSql("SET GLOBAL tls_version = 'TLSv1.3'; ALTER INSTANCE RELOAD TLS");
+            followed.startAt(followed.getSource().readLogEnd());
+            followed.getSource().executeSql("CREATE DATABASE shop");
+            Operator.waitUntil(
+                    "the follower fails or applies",
+                    () -> !SourceServer.readReplicaStatus(connection)
+                                    .get("Last_IO_Error")
+                                    .isEmpty()
+                            || executeSql(connection, "SHOW DATABASES").contains("shop"));
+
+            assertThat(SourceServer.readReplicaStatus(connection).get("Last_IO_Error"))
+                    .as("the connection's error")
+                    .isEmpty();
+        }
+    }
+
     private void startReplication(Product product, boolean usesGtids) throws Exception {
         source = SOURCES.get(product);
         source.executeSql("DROP DATABASE IF EXISTS shop");

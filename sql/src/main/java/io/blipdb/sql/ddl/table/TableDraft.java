@@ -181,7 +181,7 @@ public final class TableDraft {
                 collationVersion,
                 null,
                 source == null || Boolean.TRUE.equals(source.getDefinition().hasCurrentCaseMapping()),
- declaredStorage));
+                declaredStorage));
         table.getChecks().stream()
                 .filter(CheckConstraint::isDeclared)
                 .map(CheckConstraint::name)
