@@ -35,6 +35,26 @@ class CatalogFenceTest extends ClusterFixture {
     }
 
     @Test
+    void manyWritesOfOtherKeysNeitherFailAnOldWriterNorHideItsFence() {
+        Transaction fenced = beginWriter(1, KEY);
+        Transaction unaffected = beginWriter(2, OTHER_KEY);
+
+        cluster.commitOn(0, editor -> writeKey(editor, KEY));
+        for (int round = 1; round <= 500; round++) {
+            int firstId = round * 10;
+            cluster.commitOn(0, editor -> {
+                for (int id = firstId; id < firstId + 10; id++) {
+                    writeKey(editor, createKey(Keys.CATALOG_KEYSPACE_ID, id));
+                }
+            });
+        }
+        cluster.overflowWindow(0);
+
+        assertThat(cluster.awaitFailure(fenced.commit())).isEqualTo(TransactionException.Reason.CONFLICT);
+        assertCommits(unaffected);
+    }
+
+    @Test
     void editThatIsDelayedBeyondTheWindowFailsAfterAnother() {
         Transaction delayed = executeOn(1, editor -> writeKey(editor, KEY));
         cluster.getNode(1).getGroup().setConnected(false);

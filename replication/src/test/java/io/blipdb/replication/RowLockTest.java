@@ -617,6 +617,17 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void movableLockOutlastsAnElection() {
+        CompletableFuture<Void> waiter = startMove(MoveCause.ABANDONED_STREAM);
+
+        cluster.stallLog(Duration.ofSeconds(8));
+        cluster.advanceTime(Duration.ofSeconds(1));
+
+        cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
+        assertThat(waiter).isNotDone();
+    }
+
+    @Test
     void secondMoveDuringATakeoverKeepsTheLock() {
         CompletableFuture<Void> waiter = startMove(MoveCause.ABANDONED_STREAM);
         Transaction interrupted = beginAttempt(0, 1);

@@ -26,9 +26,7 @@ final class SnapshotComparison {
     private final SharedSnapshot newer;
     private final DeltaEvaluator rowFormat;
     private final Runnable progressListener;
-
-    /** The catalog keys that were written between the snapshots, or null if they are not known. */
-    private final @Nullable List<byte[]> writtenCatalogKeys;
+    private final CatalogHistory catalogHistory;
 
     private long comparedKeyCount;
 
@@ -38,9 +36,7 @@ final class SnapshotComparison {
             DeltaEvaluator rowFormat,
             CatalogHistory catalogHistory,
             Runnable progressListener) {
-        this.writtenCatalogKeys = older.getCatalogVersion() == newer.getCatalogVersion()
-                ? List.of()
-                : catalogHistory.findChangedKeys(older.getCatalogVersion(), newer.getCatalogVersion());
+        this.catalogHistory = catalogHistory;
         this.older = older;
         this.newer = newer;
         this.rowFormat = rowFormat;
@@ -58,9 +54,9 @@ final class SnapshotComparison {
     }
 
     private boolean hasCatalogWrite(Access access) {
-        return writtenCatalogKeys == null
-                || writtenCatalogKeys.stream()
-                        .anyMatch(key -> access.conflictsAfter(Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL)));
+        return older.getCatalogVersion() != newer.getCatalogVersion()
+                && access.kind() != AccessKind.UNCERTIFIED_WRITE
+                && (catalogHistory.mayHavePutAfter(access, older.getCatalogVersion()) || hasChanged(access));
     }
 
     private boolean hasChanged(Access access) {

@@ -32,12 +32,21 @@ final class LockCapacity {
     }
 
     boolean hasRoom(LockHolder holder, List<Access> addedLocks) {
+        return hasRoomWithin(holder, addedLocks, MAX_LOCK_COUNT, MAX_KEY_BYTES);
+    }
+
+    /** Like {@link #hasRoom}, for locks that a transaction can omit. They leave half of the table to the others. */
+    boolean hasRoomForOptionalLocks(LockHolder holder, List<Access> addedLocks) {
+        return hasRoomWithin(holder, addedLocks, MAX_LOCK_COUNT / 2, MAX_KEY_BYTES / 2);
+    }
+
+    private boolean hasRoomWithin(LockHolder holder, List<Access> addedLocks, int maxLockCount, long maxKeyBytes) {
         long addedBytes = 0;
         for (Access lock : addedLocks) {
             addedBytes += lock.getKeyBytes();
         }
-        long excessCount = lockCount + addedLocks.size() - MAX_LOCK_COUNT;
-        long excessBytes = keyBytes + addedBytes - MAX_KEY_BYTES;
+        long excessCount = lockCount + addedLocks.size() - maxLockCount;
+        long excessBytes = keyBytes + addedBytes - maxKeyBytes;
         return (excessCount <= 0 && excessBytes <= 0)
                 || (excessCount <= RESERVED_LOCK_COUNT
                         && excessBytes <= RESERVED_KEY_BYTES

@@ -109,6 +109,14 @@ public final class LockManager {
     }
 
     /**
+     * Returns whether the writes of {@code owner} may request {@code locks}. An import in small statements would otherwise
+     * fill the table, and then lock whole indexes. The first locking statement of a transaction always may.
+     */
+    public boolean hasRoomForWrites(LockOwner owner, List<Access> locks) {
+        return !owner.holdsPromisedLocks || table.hasRoomForOptionalLocks(owner.id, locks);
+    }
+
+    /**
      * If {@code accesses} exceed a request, returns those whose locks {@code owner} does not hold, and at least one. The
      * others count as granted for {@code purpose}.
      */

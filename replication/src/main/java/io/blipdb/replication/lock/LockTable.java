@@ -68,6 +68,12 @@ final class LockTable {
         return capacity.isExceeded();
     }
 
+    /** See {@link LockCapacity#hasRoomForOptionalLocks}. */
+    boolean hasRoomForOptionalLocks(long transactionId, List<Access> addedLocks) {
+        LockHolder holder = holders.findHolder(transactionId);
+        return holder == null || capacity.hasRoomForOptionalLocks(holder, addedLocks);
+    }
+
     Collection<LockHolder> getHolders() {
         return holders.getHolders();
     }

@@ -62,6 +62,10 @@ final class SharedLockTable {
         });
     }
 
+    boolean hasRoomForOptionalLocks(long transactionId, List<Access> addedLocks) {
+        return readOptimistically(current -> current.hasRoomForOptionalLocks(transactionId, addedLocks));
+    }
+
     boolean isEmpty() {
         return readOptimistically(LockTable::isEmpty);
     }

@@ -329,7 +329,7 @@ final class TransactionLocks {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
             }
-            boolean excludes = claims.hasReads() ? excludesReaders() : excludesInserters();
+            boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters()) && !exceedsLockTable();
             if (locksPlainReads()) {
                 reads = concat(reads, listPlainReads());
             } else if (!excludes) {
@@ -347,6 +347,13 @@ final class TransactionLocks {
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
             return acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
+        }
+
+        /** Returns whether the statement is a write that has to lock implicitly. A locking read never does. */
+        private boolean exceedsLockTable() {
+            StatementKind kind = settings.getStatementKind();
+            return (kind == StatementKind.WRITE || kind == StatementKind.CONTENDED_WRITE)
+                    && !manager.hasRoomForWrites(owner, concat(reads, claims.writtenKeys));
         }
 
         private CompletableFuture<@Nullable Void> lockImmediately() {

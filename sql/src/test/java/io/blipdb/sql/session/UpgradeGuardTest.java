@@ -55,6 +55,16 @@ class UpgradeGuardTest {
     }
 
     @Test
+    void holderOfAReadLockCannotWrite() {
+        client.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u (id INT PRIMARY KEY)");
+        client.execute("LOCK TABLES t READ, u WRITE; SELECT * FROM t; INSERT INTO u VALUES (1)");
+
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (1)")).isEqualTo(1099);
+        assertThat(client.getErrorNumber("TRUNCATE t")).isEqualTo(1099);
+        client.execute("LOCK TABLES t WRITE; INSERT INTO t VALUES (1)");
+    }
+
+    @Test
     void readOnlyIsRefusedBecauseItWouldHoldOnOneNodeOnly() {
         assertThat(client.getErrorNumber("SET GLOBAL read_only = ON")).isEqualTo(1235);
         assertThat(client.getErrorNumber("SET GLOBAL super_read_only = ON")).isEqualTo(1235);

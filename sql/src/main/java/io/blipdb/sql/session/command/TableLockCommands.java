@@ -1,7 +1,6 @@
 package io.blipdb.sql.session.command;
 
 import com.google.common.base.Stopwatch;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Privilege;
@@ -34,10 +33,9 @@ final class TableLockCommands {
 
     /**
      * The dump programs ask for READ LOCAL, the form that permits concurrent inserts. It gets a snapshot instead of locks,
-     * so that a dump stops no writes. READ takes an exclusive lock until every member honours shared ones.
+     * so that a dump stops no writes.
      */
     static SessionCommand planLock(List<TableLock> locks, PlanningContext planning) {
-        boolean hasSharedLocks = planning.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_3;
         if (locks.stream().allMatch(lock -> !lock.write() && lock.local())) {
             List<TableUse> reads = locks.stream()
                     .map(lock -> new TableUse(resolveTable(lock.table(), planning), false))
@@ -45,8 +43,8 @@ final class TableLockCommands {
             return SessionCommand.afterCommit(context -> pinSnapshot(reads, context));
         }
         List<TableUse> uses = locks.stream()
-                .flatMap(lock -> authorizeBaseTables(lock, planning).stream()
-                        .map(table -> new TableUse(table, lock.write() || !hasSharedLocks)))
+                .flatMap(lock ->
+                        authorizeBaseTables(lock, planning).stream().map(table -> new TableUse(table, lock.write())))
                 .toList();
         return SessionCommand.afterCommit(context -> acquireLocks(uses, context));
     }

@@ -5,6 +5,7 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
@@ -50,6 +51,9 @@ public final class TableLocks {
     /** The tables of the latest LOCK TABLES. */
     private Set<QualifiedName> lockedTables = Set.of();
 
+    /** Those of {@link #lockedTables} that it has locked with WRITE. */
+    private Set<QualifiedName> writableTables = Set.of();
+
     public TableLocks(
             NamedLockService service,
             CatalogTransactions catalogs,
@@ -63,8 +67,19 @@ public final class TableLocks {
         globalRow = ownerFactory.get();
     }
 
-    /** Acquires all of {@code uses} in one transaction, which rules out deadlocks. Returns false after {@code timeout}. */
-    public boolean acquireLocks(List<TableUse> uses, Duration timeout, Consumer<Duration> sleeper) {
+    /**
+     * Acquires all of {@code requestedUses} in one transaction, which rules out deadlocks. Returns false after
+     * {@code timeout}. READ takes an exclusive lock until every member honours shared ones.
+     */
+    public boolean acquireLocks(List<TableUse> requestedUses, Duration timeout, Consumer<Duration> sleeper) {
+        boolean hasSharedLocks = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
+        List<TableUse> uses = requestedUses.stream()
+                .map(use -> new TableUse(use.table(), use.exclusive() || !hasSharedLocks))
+                .toList();
+        writableTables = requestedUses.stream()
+                .filter(TableUse::exclusive)
+                .map(TableUse::table)
+                .collect(toImmutableSet());
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
         lockedTables = uses.stream().map(TableUse::table).collect(toImmutableSet());
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -173,8 +188,9 @@ public final class TableLocks {
      */
     public @Nullable TableLock findExcludingLock(Catalog catalog, TableUse use) {
         if (use.exclusive()
-                && rows.holdsLock(getRowName(new TableUse(use.table(), false)))
-                && !rows.holdsLock(getRowName(use))) {
+                && rows.hasLocks()
+                && lockedTables.contains(use.table())
+                && !writableTables.contains(use.table())) {
             throw new SqlException(
                     ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE, use.table().name());
         }
