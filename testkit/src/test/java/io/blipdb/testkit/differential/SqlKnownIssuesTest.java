@@ -2,7 +2,6 @@ package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -81,16 +80,6 @@ class SqlKnownIssuesTest {
                 SELECT s.id FROM setting_kind k JOIN setting s ON s.id = k.id
                 WHERE (k.kind = 'json' AND JSON_EXTRACT(s.body, '$[0]') > 1) OR (k.kind = 'text' AND s.body = 'abc')
                 ORDER BY s.id""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "upsert_subquery_misses_source_table", message = "MySQL: 2 affected, BlipDB: error 1054")
-    void subqueryOfAnUpsertReadsTheSelectedTable() throws Exception {
-        servers.assertSameResult(ENTRIES + """
-                CREATE TABLE total (event_id INT PRIMARY KEY, entry_count INT);
-                INSERT INTO total VALUES (1, 0);
-                INSERT INTO total SELECT event.id, 0 FROM event WHERE id = 1
-                ON DUPLICATE KEY UPDATE entry_count = (SELECT COUNT(*) FROM entry WHERE entry.event_id = event.id)""");
     }
 
     @ParameterizedTest
@@ -268,22 +257,5 @@ class SqlKnownIssuesTest {
                 PREPARE read_seat FROM 'SELECT CONCAT(%s) FROM seat';
                 SET @value = '%s';
                 EXECUTE read_seat USING @value""".formatted(expression, value));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "load_data_subquery_reuses_first_row", message = "MySQL: \\[7, 8], BlipDB: \\[7, 7]")
-    void loadEvaluatesASubqueryForEachLine(@TempDir Path directory) throws Exception {
-        Path file = Files.writeString(directory.resolve("concerts.tsv"), "1\thall\n2\tpark\n");
-        String script = """
-                CREATE TABLE venue (id INT PRIMARY KEY, name VARCHAR(9));
-                INSERT INTO venue VALUES (7, 'hall'), (8, 'park');
-                CREATE TABLE concert (id INT PRIMARY KEY, venue_id INT);
-                LOAD DATA LOCAL INFILE '%s' INTO TABLE concert (id, @name)
-                    SET venue_id = (SELECT id FROM venue WHERE name = @name);
-                SELECT venue_id FROM concert ORDER BY id""".formatted(file);
-        servers.assertSameResult(
-                "mysql",
-                "allowLoadLocalInfile=true",
-                connector -> connector.openSession().executeScript(script));
     }
 }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.query;
 
 import com.google.common.base.Joiner;
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.DefinerFunctions;
@@ -34,6 +35,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ class BlockScope implements Scope {
     private Namespace namespace = Namespace.EMPTY;
     private Clause clause = Clause.VALUES;
     private @Nullable View definingView;
+    private Supplier<Set<String>> assignedVariables = Set::of;
     private long dependencies;
     private @Nullable TableColumn deferredColumn;
     private BitSet boundSlots = new BitSet();
@@ -77,6 +80,11 @@ class BlockScope implements Scope {
     /** Declares that the next expressions come from the definition of {@code view}, or with null from the statement. */
     final void setDefiningView(@Nullable View view) {
         definingView = view;
+    }
+
+    /** Declares the user variables that change between this block's rows. Only a subquery that reads one asks for them. */
+    final void setAssignedVariables(Supplier<Set<String>> names) {
+        assignedVariables = Suppliers.memoize(names::get);
     }
 
     final boolean isInView() {
@@ -162,6 +170,9 @@ class BlockScope implements Scope {
         if (node instanceof ColumnReference reference) {
             return bindName(reference);
         }
+        if (node instanceof ExpressionNode.UserVariable variable) {
+            return bindVariable(variable);
+        }
         Expression floatConstant = floatConstants.bindIfCompared(node);
         if (floatConstant != null) {
             return floatConstant;
@@ -215,6 +226,24 @@ class BlockScope implements Scope {
             }
         }
         throw createNameError(ErrorCode.BAD_FIELD_ERROR, reference);
+    }
+
+    /** A variable that an enclosing block assigns correlates the subquery, like a column of that block. */
+    private @Nullable Expression bindVariable(ExpressionNode.UserVariable variable) {
+        Expression special = null;
+        for (BlockScope scope = environment.outerScope(); scope != null; scope = scope.environment.outerScope()) {
+            if (scope.assignedVariables.get().contains(variable.name())) {
+                queries.markDependencies(scope, Dependencies.VOLATILE);
+                special = scope.bindAssignedVariable(variable);
+            }
+        }
+        return special;
+    }
+
+    /** Binds a {@code variable} that this block assigns for a subquery, or returns null if it has its usual meaning. */
+    @Nullable
+    Expression bindAssignedVariable(ExpressionNode.UserVariable variable) {
+        return null;
     }
 
     /** Binds a name of this block, or returns null if it has none such. */

@@ -84,6 +84,7 @@ public final class QueryBinder {
         Query query = body instanceof Query complete ? complete : new Query(null, body, List.of(), null);
         Environment inner = addCommonTables(query.with(), environment);
         SelectScope scope = new SelectScope(this, inner);
+        scope.setAssignedVariables(() -> AssignedVariables.findNames(query));
         enterScope(scope);
         Relation relation = switch (query.body()) {
             case QueryBody.Select select -> new SelectBinder(scope, type).bindSelect(select, query);

@@ -23,6 +23,7 @@ import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.With;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
@@ -60,7 +61,8 @@ public final class RowSourcePlanner {
 
     private Scope extension = Scope.EMPTY;
 
-    public RowSourcePlanner(PlanningContext context, @Nullable With with, List<TableReference> references) {
+    public RowSourcePlanner(
+            WriteStatement statement, PlanningContext context, @Nullable With with, List<TableReference> references) {
         this.state = new PlanningState(context);
         this.block = new Explanation.Block(state.allocateBlockId(), Explanation.SelectType.PRIMARY);
         QueryBinder queries = new QueryBinder(state);
@@ -88,7 +90,14 @@ public final class RowSourcePlanner {
                 queries.markDependencies(this, Dependencies.COMPUTED);
                 return special;
             }
+
+            @Override
+            @Nullable
+            Expression bindAssignedVariable(ExpressionNode.UserVariable variable) {
+                return extension.bindSpecial(variable);
+            }
         };
+        scope.setAssignedVariables(() -> AssignedVariables.findNames(statement));
         queries.enterScope(scope);
         this.from = new FromBinder(scope, block, List.of());
         if (references.size() != 1

@@ -26,7 +26,7 @@ final class DeletePlanner {
     private DeletePlanner() {}
 
     static DeleteStatement planDelete(Delete delete, PlanningContext context) {
-        RowSourcePlanner planner = new RowSourcePlanner(context, delete.with(), delete.tables());
+        RowSourcePlanner planner = new RowSourcePlanner(delete, context, delete.with(), delete.tables());
         List<SourceTable> sources =
                 delete.targets().isEmpty() ? planner.getTables() : resolveTargets(delete, planner.getTables(), context);
         List<Target> targets = sources.stream()

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
@@ -23,7 +25,7 @@ import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,9 +40,19 @@ final class DuplicateUpdateScope implements Scope {
     private final Table table;
     private final List<ColumnWriter> listedColumns;
     private final RowSourcePlanner planner;
-    private final Map<ColumnReference, Expression> selectedColumns = new HashMap<>();
+    private final PlanningContext context;
+    /** The columns of the query's tables that the update reads, in the order of their extra select items. */
+    private final Map<ColumnReference, Expression> selectedColumns = new LinkedHashMap<>();
 
-    DuplicateUpdateScope(Insert insert, Table table, List<ColumnWriter> listedColumns, RowSourcePlanner planner) {
+    private @Nullable QuerySource source;
+
+    DuplicateUpdateScope(
+            Insert insert,
+            Table table,
+            List<ColumnWriter> listedColumns,
+            RowSourcePlanner planner,
+            PlanningContext context) {
+        this.context = context;
         this.insert = insert;
         this.table = table;
         this.listedColumns = listedColumns;
@@ -56,22 +68,18 @@ final class DuplicateUpdateScope implements Scope {
         }
     }
 
-    /** Plans {@code query} with an extra select item for each of its columns that the update reads. */
-    QuerySource planQuery(Query query, PlanningContext context) {
+    /** Plans {@code query} with an extra select item for each of its columns that the update reads outside subqueries. */
+    void planQuery(Query query) {
         List<ColumnReference> references = insert.onDuplicateKeyUpdate().stream()
                 .flatMap(assignment -> findForeignColumns(assignment.value()))
                 .distinct()
                 .toList();
-        if (!(query.body() instanceof Select select)
-                || !select.groupBy().isEmpty()
-                || (select.distinct()
-                        && !references.stream().allMatch(reference -> selectsColumn(select, reference)))) {
-            return planSource(query, List.of(), context);
-        }
-        List<SelectItem> items = new ArrayList<>(select.items());
-        references.forEach(reference -> items.add(new SingleColumn(reference, null, "")));
-        return planSource(
-                new Query(query.with(), select.withItems(items), query.orderBy(), query.limit()), references, context);
+        planSource(query, canSelect(query, references) ? references : List.of());
+    }
+
+    /** Returns the plan of the query. Binding the update can replace it. */
+    QuerySource getSource() {
+        return requireNonNull(source);
     }
 
     @Override
@@ -81,10 +89,40 @@ final class DuplicateUpdateScope implements Scope {
                 bindInsertedColumn(planner.resolveColumn(column).position());
             case ColumnReference column -> {
                 int position = findAliasPosition(column);
-                yield position < 0 ? selectedColumns.get(column) : bindInsertedColumn(position);
+                yield position < 0 ? bindSelectedColumn(column) : bindInsertedColumn(position);
             }
             default -> null;
         };
+    }
+
+    /** Only binding a subquery shows which of its names are outer references, so each new one plans the query again. */
+    private @Nullable Expression bindSelectedColumn(ColumnReference column) {
+        Query query = insert.query();
+        if (query != null
+                && !selectedColumns.containsKey(column)
+                && !isInTarget(column)
+                && canSelect(query, List.of(column))) {
+            planSource(
+                    query,
+                    Stream.concat(selectedColumns.keySet().stream(), Stream.of(column))
+                            .toList());
+        }
+        return selectedColumns.get(column);
+    }
+
+    private static boolean canSelect(Query query, List<ColumnReference> references) {
+        return query.body() instanceof Select select
+                && select.groupBy().isEmpty()
+                && (!select.distinct() || references.stream().allMatch(reference -> selectsColumn(select, reference)));
+    }
+
+    private static Query addSelectItems(Query query, List<ColumnReference> references) {
+        if (!(query.body() instanceof Select select)) {
+            return query;
+        }
+        List<SelectItem> items = new ArrayList<>(select.items());
+        references.forEach(reference -> items.add(new SingleColumn(reference, null, "")));
+        return new Query(query.with(), select.withItems(items), query.orderBy(), query.limit());
     }
 
     /** Selecting such a column a second time does not change which rows are distinct. */
@@ -98,8 +136,8 @@ final class DuplicateUpdateScope implements Scope {
                                 || column.table().equals(reference.table())));
     }
 
-    private QuerySource planSource(Query query, List<ColumnReference> extraColumns, PlanningContext context) {
-        ExecutableStatement plan = QueryPlanner.planQuery(query, context);
+    private void planSource(Query query, List<ColumnReference> extraColumns) {
+        ExecutableStatement plan = QueryPlanner.planQuery(addSelectItems(query, extraColumns), context);
         if (plan.getResultColumns().size() != listedColumns.size() + extraColumns.size()) {
             throw new SqlException(ErrorCode.WRONG_VALUE_COUNT_ON_ROW, 1);
         }
@@ -111,7 +149,7 @@ final class DuplicateUpdateScope implements Scope {
                     AttachedRow.SELECTED.bindColumn(
                             position, plan.getResultColumns().get(position).type()));
         }
-        return new QuerySource(plan, listedColumns);
+        source = new QuerySource(plan, listedColumns);
     }
 
     /** Returns the columns in {@code node} that the target table does not have. */
@@ -119,10 +157,13 @@ final class DuplicateUpdateScope implements Scope {
         if (!(node instanceof ColumnReference column)) {
             return ExpressionNodes.getChildren(node).stream().flatMap(this::findForeignColumns);
         }
-        boolean inTarget = (column.table() == null || column.table().equals(table.getName()))
+        return isInTarget(column) ? Stream.empty() : Stream.of(column);
+    }
+
+    private boolean isInTarget(ColumnReference column) {
+        return (column.table() == null || column.table().equals(table.getName()))
                 && (column.database() == null || column.database().equals(table.getDatabaseName()))
                 && table.findColumnPosition(column.name()) >= 0;
-        return inTarget ? Stream.empty() : Stream.of(column);
     }
 
     /** Returns the position of the column that {@code column} names through the row alias, or -1. */

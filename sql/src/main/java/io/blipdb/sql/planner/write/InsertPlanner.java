@@ -27,6 +27,7 @@ import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import io.blipdb.sql.parser.tree.WriteStatement.Insert;
@@ -54,7 +55,11 @@ final class InsertPlanner {
     private final int frameOffset;
     private ReturningClause returning = ReturningClause.NONE;
 
-    InsertPlanner(TableName tableName, DuplicateHandling duplicateHandling, PlanningContext context) {
+    InsertPlanner(
+            WriteStatement statement,
+            TableName tableName,
+            DuplicateHandling duplicateHandling,
+            PlanningContext context) {
         this.context = context;
         this.duplicateHandling = duplicateHandling;
         QualifiedName name = new NameResolver(context.getDefaultDatabase()).resolveTable(tableName);
@@ -62,7 +67,7 @@ final class InsertPlanner {
         UpdatableView view = UpdatableView.find(name, context.getCatalog());
         this.table = view == null ? resolveTable(name, context) : view.table();
         this.writer = TableWriters.createWriter(table, context);
-        this.planner = new RowSourcePlanner(context, null, List.of());
+        this.planner = new RowSourcePlanner(statement, context, null, List.of());
         this.binder = new AssignmentBinder(planner, context.getParameterDerivation());
         this.target = planner.addRowImage(table, table.getName());
         this.frameOffset = target.getOffset();
@@ -86,20 +91,27 @@ final class InsertPlanner {
                 && insert.columns().isEmpty()
                 && insert.rows().getFirst().isEmpty();
         List<ColumnWriter> columns = onlyDefaults ? List.of() : resolveColumnList(insert.columns());
-        if (query != null) {
-            deriveSelectedTypes(query, columns);
+        DuplicateUpdateScope scope = new DuplicateUpdateScope(insert, table, columns, planner, context);
+        if (query == null) {
+            ValuesSource source = planValues(insert.rows(), columns);
+            return createStatement(source, columns, planDuplicateUpdate(insert, scope));
         }
-        DuplicateUpdateScope scope = new DuplicateUpdateScope(insert, table, columns, planner);
-        InsertSource source = query == null ? planValues(insert.rows(), columns) : scope.planQuery(query, context);
+        deriveSelectedTypes(query, columns);
+        scope.planQuery(query);
+        RowUpdate duplicateUpdate = planDuplicateUpdate(insert, scope);
+        return createStatement(scope.getSource(), columns, duplicateUpdate);
+    }
+
+    private @Nullable RowUpdate planDuplicateUpdate(Insert insert, DuplicateUpdateScope scope) {
         if (insert.onDuplicateKeyUpdate().isEmpty()) {
-            return createStatement(source, columns, null);
+            return null;
         }
         if (target.getView() != null) {
             throw SqlException.unsupported("ON DUPLICATE KEY UPDATE on a view");
         }
         planner.requirePrivilege(Privilege.UPDATE, target);
         extendScope(scope);
-        return createStatement(source, columns, new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate())));
+        return new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate()));
     }
 
     /** Gives {@code scope} the first chance to bind each node of later assignments. */

@@ -32,7 +32,7 @@ final class LoadDataPlanner {
         DuplicateHandling handling = load.duplicateHandling() == DuplicateHandling.ERROR
                 ? DuplicateHandling.IGNORE
                 : load.duplicateHandling();
-        InsertPlanner planner = new InsertPlanner(load.table(), handling, context);
+        InsertPlanner planner = new InsertPlanner(load, load.table(), handling, context);
         CharacterSet characterSet = load.characterSet() != null
                 ? CharacterSet.forName(load.characterSet())
                 : context.getDatabaseCharacterSet();

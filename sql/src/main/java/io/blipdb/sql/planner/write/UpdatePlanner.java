@@ -37,7 +37,7 @@ final class UpdatePlanner {
             throw new SqlException(
                     ErrorCode.WRONG_USAGE, "UPDATE", update.orderBy().isEmpty() ? "LIMIT" : "ORDER BY");
         }
-        RowSourcePlanner planner = new RowSourcePlanner(context, update.with(), update.tables());
+        RowSourcePlanner planner = new RowSourcePlanner(update, context, update.with(), update.tables());
         AssignmentBinder binder = new AssignmentBinder(planner, context.getParameterDerivation());
 
         Map<SourceTable, List<Assignment>> assignmentsByTable = new LinkedHashMap<>();
@@ -104,7 +104,7 @@ final class UpdatePlanner {
         if (delta == null) {
             return statement;
         }
-        RowSourcePlanner planner = new RowSourcePlanner(context, null, update.tables());
+        RowSourcePlanner planner = new RowSourcePlanner(update, context, null, update.tables());
         SourceTable source = planner.getTables().getFirst();
         planner.markTarget(source, LockMode.PLAIN);
         return new DeltaUpdateStatement(

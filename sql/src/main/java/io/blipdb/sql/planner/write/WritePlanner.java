@@ -15,7 +15,7 @@ public final class WritePlanner {
     public static ExecutableStatement plan(WriteStatement statement, PlanningContext context) {
         return switch (statement) {
             case Insert insert ->
-                new InsertPlanner(insert.table(), insert.duplicateHandling(), context).planInsert(insert);
+                new InsertPlanner(insert, insert.table(), insert.duplicateHandling(), context).planInsert(insert);
             case LoadData load -> LoadDataPlanner.planLoadData(load, context);
             case Update update -> UpdatePlanner.planUpdate(update, context);
             case Delete delete -> DeletePlanner.planDelete(delete, context);

@@ -1,0 +1,79 @@
+package io.blipdb.testkit.differential;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares statements that change rows, variables or definitions with a real MySQL 8.4. */
+@Timeout(300)
+class WriteDifferentialTest {
+    private static final String VENUES = """
+            CREATE TABLE venue (id INT PRIMARY KEY, name VARCHAR(9), KEY (name));
+            INSERT INTO venue VALUES (7, 'hall'), (8, 'park');
+            CREATE TABLE concert (id INT PRIMARY KEY, venue_id INT);
+            """;
+    private static final String CONCERTS = VENUES + "INSERT INTO concert VALUES (7, 0), (8, 0); SET @v = 6; ";
+
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT id FROM venue WHERE name = @name)",
+                "(SELECT LENGTH(@name) + ASCII(@name))",
+                "8 IN (SELECT id FROM venue WHERE name = UPPER(@name))",
+                "(SELECT MAX(id) FROM venue WHERE id <= (SELECT id FROM venue WHERE name = @name))",
+                "LENGTH(@copy := @name) + (SELECT id FROM venue WHERE name = @copy)"
+            })
+    void loadEvaluatesASubqueryForEachLine(String value, @TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("concerts.tsv"), "1\thall\n2\tpark\n");
+        String script = VENUES + """
+                SET @name = 5, @copy = '';
+                LOAD DATA LOCAL INFILE '%s' INTO TABLE concert (id, @name) SET venue_id = %s;
+                SELECT venue_id FROM concert ORDER BY id""".formatted(file, value);
+        servers.assertSameResult(
+                "mysql",
+                "allowLoadLocalInfile=true",
+                connector -> connector.openSession().executeScript(script));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CONCAT(@v := id, (SELECT name FROM venue WHERE id = @v)) FROM concert",
+                "SELECT CONCAT((SELECT COUNT(*) FROM venue WHERE id <= @v), @v := id) FROM concert",
+                "SELECT CONCAT((SELECT @v := concert.id), (SELECT name FROM venue WHERE id = @v)) FROM concert",
+                "SELECT id FROM concert WHERE (@v := id) AND (SELECT name FROM venue WHERE id + 0 = @v) = 'park'",
+                "SELECT id FROM concert WHERE id IN (SELECT id FROM (SELECT id, @v := @v + 1 AS n FROM venue) d WHERE n < 9)",
+                "UPDATE concert SET venue_id = (@v := @v + 1) + (SELECT id FROM venue WHERE id = @v); SELECT venue_id FROM concert",
+                "INSERT INTO concert VALUES (@v := 7, 0), (@v := 8, 0) ON DUPLICATE KEY UPDATE venue_id = (SELECT id FROM venue WHERE id = @v); SELECT venue_id FROM concert"
+            })
+    void subqueryReadsTheCurrentValueOfAnAssignedVariable(String script) throws Exception {
+        servers.assertSameResult(CONCERTS + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT COUNT(*) FROM venue other WHERE other.id <= venue.id)",
+                "ASCII(name) + (SELECT COUNT(*) FROM venue other WHERE EXISTS (SELECT 1 WHERE other.name < venue.name))",
+                "(SELECT id AS highest FROM venue ORDER BY highest DESC LIMIT 1)"
+            })
+    void subqueryOfAnUpsertReadsTheSelectedTable(String value) throws Exception {
+        servers.assertSameResult(CONCERTS + """
+                INSERT INTO concert SELECT id, 0 FROM venue ON DUPLICATE KEY UPDATE venue_id = %s;
+                SELECT venue_id FROM concert ORDER BY id""".formatted(value));
+    }
+}
