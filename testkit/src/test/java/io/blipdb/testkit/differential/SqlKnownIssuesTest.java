@@ -171,8 +171,7 @@ class SqlKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "CREATE TABLE t (c JSON); INSERT INTO t VALUES ('true'); ALTER TABLE t MODIFY c INT",
-                "CREATE TEMPORARY TABLE t (id INT); INSERT INTO t VALUES (1); ALTER TABLE t ADD n INT, ADD PRIMARY KEY (n)",
+                "CREATE TABLE t (n INT(2) ZEROFILL, s TEXT AS (CONCAT('x', n)) STORED); INSERT INTO t (n) VALUES (5); ALTER TABLE t MODIFY n INT(4) ZEROFILL; SELECT s FROM t",
                 "CREATE TABLE t (n INT); INSERT INTO t VALUES (1000); ALTER TABLE t ADD v TINYINT AS (n) VIRTUAL",
                 "CREATE TABLE t (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO t VALUES (0, 'b'), (0, 'a'); ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE; SELECT name FROM t ORDER BY id"
             })

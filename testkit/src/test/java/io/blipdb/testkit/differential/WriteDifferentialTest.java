@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares statements that change rows, variables or definitions with a real MySQL 8.4. */
@@ -75,5 +77,35 @@ class WriteDifferentialTest {
         servers.assertSameResult(CONCERTS + """
                 INSERT INTO concert SELECT id, 0 FROM venue ON DUPLICATE KEY UPDATE venue_id = %s;
                 SELECT venue_id FROM concert ORDER BY id""".formatted(value));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, INT",
+        "null, INT",
+        "2.5, INT",
+        "-0.5, BIGINT UNSIGNED",
+        "true, DOUBLE",
+        "true, YEAR",
+        "12, YEAR",
+        "true, DECIMAL"
+    })
+    void copyConvertsJsonToANumber(String document, String type) throws Exception {
+        String script = "CREATE TABLE t (c JSON); INSERT INTO t VALUES ('%s')".formatted(document);
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript(script);
+            String alteration = session.executeScript("ALTER TABLE t MODIFY c " + type);
+            return alteration.startsWith("error") ? alteration : session.executeScript("SELECT c + 0 FROM t");
+        });
+    }
+
+    @Test
+    void addedKeyColumnOfATemporaryTableGetsItsImplicitDefault() throws Exception {
+        servers.assertSameResult("""
+                CREATE TEMPORARY TABLE t (id INT);
+                INSERT INTO t VALUES (1);
+                ALTER TABLE t ADD n INT, ADD PRIMARY KEY (n);
+                SELECT n FROM t""");
     }
 }

@@ -38,10 +38,10 @@ class UpgradeKnownIssuesTest {
 
     @Test
     @ExpectedFailure(issue = "unmigrated_table_equates_characters", message = "the names.*could not find.*O'Brien")
-    void replaceKeepsARowWithAnotherApostrophe() {
+    void deleteKeepsARowWithAnotherApostrophe() {
         Response names = cluster.executeScript(
-                first, "REPLACE INTO shop.customer VALUES ('O’Brien'); SELECT * FROM shop.customer");
+                first, "DELETE FROM shop.customer WHERE name = 'O’Brien'; SELECT * FROM shop.customer");
 
-        assertThat(names.listKeys()).as("the names").contains("O'Brien", "O’Brien");
+        assertThat(names.listKeys()).as("the names").contains("O'Brien");
     }
 }

@@ -17,6 +17,7 @@ import io.blipdb.sql.type.convert.EqualConversions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -100,6 +101,10 @@ public final class ReplicatedValues {
     /** Checks a column of a table with rows, except for its values, which {@link EqualConversions} must accept. */
     public void checkChangedColumn(Column oldColumn, ColumnDefinition column) {
         SqlType type = resolveType(column);
+        if (oldColumn.type().kind() == type.kind()
+                && !Objects.equals(oldColumn.type().zerofillWidth(), type.zerofillWidth())) {
+            checkPaddedText(oldColumn);
+        }
         StoredExpression generation = column.generatedAs();
         if (generation == null) {
             if ((oldColumn.type().kind() == TypeKind.TIMESTAMP) != (type.kind() == TypeKind.TIMESTAMP)) {
@@ -108,6 +113,19 @@ public final class ReplicatedValues {
         } else if (!oldColumn.type().equals(type)
                 || !generation.text().equals(oldColumn.source().expression())) {
             checkGeneratedColumn(column, generation);
+        }
+    }
+
+    /** MySQL changes a ZEROFILL width without a copy, and so keeps the stored text that is computed again here. */
+    private void checkPaddedText(Column operand) {
+        for (Column column : table.getColumns()) {
+            String text = column.source().expression();
+            if (column.source().kind() == ValueSource.Kind.GENERATED_STORED
+                    && column.type().isString()
+                    && text != null
+                    && TableExpressions.findColumnNames(text).stream().anyMatch(operand.name()::equalsIgnoreCase)) {
+                throw createError(table, column.name(), "changing the ZEROFILL width of " + operand.name());
+            }
         }
     }
 

@@ -25,12 +25,15 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.EqualConversions;
+import io.blipdb.sql.type.convert.TextFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -177,6 +180,10 @@ public final class RowConverter {
                 && !EqualConversions.findEqualValues(sourceType, type).test(value)) {
             throw ReplicatedValues.createConversionError(source, column.name(), sourceType, type);
         }
+        if (value instanceof JsonValue && parsesJsonText(type)) {
+            return assignValue(
+                    column, TextFormat.formatValue(sourceType, value, context.getTimeZone()), SqlType.LONGTEXT);
+        }
         if (value instanceof Number number) {
             if ((type.kind() == TypeKind.YEAR || type.kind() == TypeKind.BIT) && value instanceof Double fraction) {
                 return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
@@ -207,6 +214,10 @@ public final class RowConverter {
             throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1);
         }
         return assignValue(column, value, sourceType);
+    }
+
+    private static boolean parsesJsonText(SqlType type) {
+        return type.isInteger() || type.kind() == TypeKind.YEAR || type.family() == TypeFamily.DOUBLE;
     }
 
     /**
@@ -251,7 +262,7 @@ public final class RowConverter {
                         && (isVirtual
                                 || ((column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column)));
         Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
-        return new ColumnMapping(column, position, sourcePosition, expression, column.decodeMissingValue());
+        return new ColumnMapping(column, position, sourcePosition, expression, changes.getMissingValue(column));
     }
 
     /** Returns {@code mappingsByPosition} in an order in which each computed column follows its operands. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which values and expressions of a table stay valid under its new columns. Columns correspond by slot. */
 public final class ColumnChanges {
@@ -40,6 +41,11 @@ public final class ColumnChanges {
                                 && text != null
                                 && text.equals(oldColumn.source().expression())
                                 && keepsResult(text)));
+    }
+
+    /** Returns the value that {@code column} gets in existing rows if it is added, and is not computed. */
+    public @Nullable Object getMissingValue(Column column) {
+        return StorageAssignment.assignMissingValue(source, column).decodeMissingValue();
     }
 
     /** Returns whether {@code text}, an expression of the source table, has the same operands under the new columns. */

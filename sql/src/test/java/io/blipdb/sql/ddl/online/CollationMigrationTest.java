@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CollationMigrationTest {
     /** Two spellings that only version 1 equates. */
@@ -81,6 +82,20 @@ class CollationMigrationTest {
                 .filteredOn(index -> !before.getIndexes().contains(index))
                 .singleElement()
                 .matches(index -> index.name().equals("name"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"REPLACE INTO t VALUES (%s, 2)", "INSERT INTO t VALUES (%s, 2) ON DUPLICATE KEY UPDATE n = 2"})
+    void writeDoesNotOverwriteARowThatOnlyVersion1Equates(String statement) {
+        createAtVersion1("CREATE TABLE t (name VARCHAR(12), n INT, UNIQUE (name(7)))");
+        client.execute("INSERT INTO t VALUES (" + STRAIGHT + ", 1)");
+
+        assertThat(client.getErrorNumber(statement.formatted(CURLY))).isEqualTo(1062);
+        assertThat(client.query("SELECT n FROM t")).containsExactly("1");
+
+        client.execute(statement.formatted("'ó''brien’s'"));
+        assertThat(client.query("SELECT n FROM t")).containsExactly("2");
     }
 
     @Test
