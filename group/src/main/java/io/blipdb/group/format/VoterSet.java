@@ -3,6 +3,7 @@ package io.blipdb.group.format;
 import io.blipdb.group.Member;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -22,14 +23,14 @@ public record VoterSet(List<Voter> voters) {
     }
 
     public boolean isQuorum(Predicate<Voter> condition) {
-        return isQuorum(condition, _ -> true);
+        return isQuorum(condition, _ -> DiskState.CONFIRMED);
     }
 
     /**
      * Returns whether the voters that satisfy {@code condition} are a quorum that intersects every other quorum even
      * without any minority of them that is not confirmed, and so may have forgotten what it promised or acknowledged.
      */
-    public boolean isQuorum(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
+    public boolean isQuorum(Predicate<Voter> condition, Function<Voter, DiskState> diskStates) {
         int countBalance = 0;
         int weightBalance = 0;
         boolean hasUnconfirmedVoter = false;
@@ -37,27 +38,33 @@ public record VoterSet(List<Voter> voters) {
             int sign = condition.test(voter) ? 1 : -1;
             countBalance += sign;
             weightBalance += sign * voter.weight();
-            hasUnconfirmedVoter |= sign > 0 && !isConfirmed.test(voter);
+            hasUnconfirmedVoter |= sign > 0 && diskStates.apply(voter) != DiskState.CONFIRMED;
         }
-        return countBalance > 0 && weightBalance > 0 && !(hasUnconfirmedVoter && canBeBypassed(condition, isConfirmed));
+        return countBalance > 0 && weightBalance > 0 && !(hasUnconfirmedVoter && canBeBypassed(condition, diskStates));
     }
 
-    /** Returns whether the voters outside {@code condition} are a quorum with the heaviest unconfirmed minority. */
-    private boolean canBeBypassed(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
+    /**
+     * Returns whether the voters outside {@code condition} are a quorum with the heaviest unconfirmed minority. Replaced
+     * disks are part of that minority, but one unconfirmed voter is always assumed to be rolled back.
+     */
+    private boolean canBeBypassed(Predicate<Voter> condition, Function<Voter, DiskState> diskStates) {
+        long replacedCount = voters.stream()
+                .filter(voter -> diskStates.apply(voter) == DiskState.REPLACED)
+                .count();
         List<Voter> rolledBackVoters = voters.stream()
-                .filter(condition.and(isConfirmed.negate()))
+                .filter(condition.and(voter -> diskStates.apply(voter) != DiskState.CONFIRMED))
                 .sorted(Comparator.comparingInt(Voter::weight).reversed())
-                .limit(Math.max(1, (voters.size() - 1) / 2))
+                .limit(Math.max(1, (voters.size() - 1) / 2 - replacedCount))
                 .toList();
         return isQuorum(condition.negate().or(rolledBackVoters::contains));
     }
 
     /** Returns the highest value that a quorum has reached. */
-    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Predicate<Voter> isConfirmed) {
+    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Function<Voter, DiskState> diskStates) {
         long highest = Long.MIN_VALUE;
         for (Voter voter : voters) {
             long value = valueFunction.applyAsLong(voter);
-            if (value > highest && isQuorum(other -> valueFunction.applyAsLong(other) >= value, isConfirmed)) {
+            if (value > highest && isQuorum(other -> valueFunction.applyAsLong(other) >= value, diskStates)) {
                 highest = value;
             }
         }

@@ -5,7 +5,9 @@ import io.blipdb.group.GroupConfig;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.DiskState;
 import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Status;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
 import io.blipdb.group.transport.PeerAddress;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The known members, and quorum arithmetic over them in which only a voter's recorded incarnation counts. */
@@ -107,17 +110,28 @@ public final class Peers {
 
     public boolean isQuorum(Predicate<Peer> condition) {
         return replica.isMembershipKnown()
-                && replica.getMembership().isQuorum(voter -> satisfies(voter, condition), this::isConfirmed);
+                && replica.getMembership().isQuorum(voter -> satisfies(voter, condition), this::getDiskState);
     }
 
     /** Returns whether the members that satisfy {@code condition} would be a quorum if all were confirmed. */
     public boolean isMajority(Predicate<Peer> condition) {
-        return replica.getMembership().isQuorum(voter -> satisfies(voter, condition), _ -> true);
+        return replica.getMembership().isMajority(voter -> satisfies(voter, condition));
+    }
+
+    /** Returns {@link #isMajority} over member ids as of now, for use on any thread. */
+    public Predicate<Set<Integer>> createQuorumRule() {
+        Membership membership = replica.getMembership();
+        Set<Voter> currentVoters = membership.voterSets().stream()
+                .flatMap(set -> set.voters().stream())
+                .filter(this::isCurrent)
+                .collect(Collectors.toUnmodifiableSet());
+        return memberIds ->
+                membership.isMajority(voter -> currentVoters.contains(voter) && memberIds.contains(voter.memberId()));
     }
 
     /** Evaluates {@code voters} in place of the current ones. */
     public boolean isQuorum(VoterSet voters, Predicate<Peer> condition) {
-        return voters.isQuorum(voter -> satisfies(voter, condition), this::isConfirmed);
+        return voters.isQuorum(voter -> satisfies(voter, condition), this::getDiskState);
     }
 
     /** Returns the highest value that a quorum has reached, or {@link ProtocolClock#NEVER} if there is no quorum. */
@@ -130,7 +144,7 @@ public final class Peers {
                         voter -> isCurrent(voter)
                                 ? valueFunction.applyAsLong(peersById[voter.memberId()])
                                 : ProtocolClock.NEVER,
-                        this::isConfirmed);
+                        this::getDiskState);
     }
 
     /**
@@ -260,8 +274,14 @@ public final class Peers {
         return isCurrent(voter) && condition.test(peersById[voter.memberId()]);
     }
 
-    private boolean isConfirmed(Voter voter) {
-        return isConfirmed(peersById[voter.memberId()]);
+    private DiskState getDiskState(Voter voter) {
+        Peer peer = peersById[voter.memberId()];
+        if (isCurrent(voter)) {
+            return isConfirmed(peer) ? DiskState.CONFIRMED : DiskState.UNCONFIRMED;
+        }
+        // A vote that the local log lacks means that the new disk has caught up, and no longer counts as failed.
+        boolean hasUnknownVote = (peer.getStatus().fitness() & Status.VOTING_BIT) != 0 && !isVoter(peer);
+        return peer.isHeard() && !hasUnknownVote ? DiskState.REPLACED : DiskState.UNCONFIRMED;
     }
 
     private boolean isCurrent(Voter voter) {

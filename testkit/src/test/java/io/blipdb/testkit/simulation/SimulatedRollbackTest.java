@@ -14,9 +14,12 @@ import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.Variant;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rollbacks that the witness cannot expose, and what becomes of a commit that they have lost. */
@@ -41,6 +44,78 @@ class SimulatedRollbackTest {
 
             node.replaceStorage(snapshot);
             node.replaceWitness(firstWitness);
+            assertLastThreeWait(test);
+            test.simulation.startAllNodes();
+            test.verifyRecovery();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 1", "5, 2", "7, 3"})
+    void allMembersResumeAfterRebootsWithAMinorityOfRolledBackVolumes(int nodeCount, int rolledBackCount) {
+        try (var test = new ScriptedCluster(nodeCount)) {
+            List<SimulatedNode> rolledBackNodes = test.cluster.getNodes().subList(0, rolledBackCount);
+            List<NodeStorage> snapshots = rolledBackNodes.stream()
+                    .map(node -> node.getStorage().snapshotVolume())
+                    .toList();
+            // The views record a generation that one more start of a snapshot is unlikely to exceed.
+            for (int index = 0; index < 5; index++) {
+                rolledBackNodes.forEach(SimulatedNode::losePower);
+                test.simulation.startAllNodes();
+                test.simulation.awaitCommits();
+            }
+            test.cluster.getNodes().forEach(SimulatedNode::losePower);
+            for (int index = 0; index < rolledBackCount; index++) {
+                rolledBackNodes.get(index).replaceStorage(snapshots.get(index));
+            }
+
+            test.simulation.startAllNodes();
+            test.verifyRecovery();
+            assertThat(rolledBackNodes)
+                    .allMatch(node -> node.getEvents().toString().contains("the disk was rolled back"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 1, true", "5, 1, false", "7, 2, true", "7, 2, false"})
+    void allMembersResumeAfterRebootsWithReplacedDisks(int nodeCount, int replacedCount, boolean isFileCopy) {
+        try (var test = new ScriptedCluster(nodeCount)) {
+            RandomGenerator random = test.scheduler.getRandom();
+            test.cluster.getNodes().forEach(SimulatedNode::losePower);
+            for (SimulatedNode node : test.cluster.getNodes().subList(0, replacedCount)) {
+                node.replaceStorage(isFileCopy ? node.getStorage().copyFiles(random) : NodeStorage.createEmpty(random));
+            }
+
+            test.simulation.startAllNodes();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void allMembersResumeAfterRebootsIfARolledBackVolumeNeedsAFullCopy() {
+        try (var test = new ScriptedCluster(createProfile(5, 0), Variant.PRODUCTION)) {
+            SimulatedNode node = test.cluster.getNode(0);
+            NodeStorage snapshot = node.getStorage().snapshotVolume();
+            test.runForMillis(8000);
+            test.cluster.getNodes().forEach(SimulatedNode::losePower);
+            node.replaceStorage(snapshot);
+
+            test.simulation.startAllNodes();
+            test.verifyRecovery();
+            assertThat(node.getEvents().toString()).contains("full copy");
+        }
+    }
+
+    @Test
+    void emptyDiskAndRolledBackVolumeCompleteNoQuorumWhileTheLastHolderIsDown() {
+        try (var test = new ScriptedCluster(5)) {
+            NodeStorage snapshot = test.cluster.getNode(2).getStorage().snapshotVolume();
+            commitOnFirstThreeAndStopAll(test);
+            test.cluster.getNodes().forEach(SimulatedNode::losePower);
+            test.cluster.getNode(1).replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+            test.cluster.getNode(2).replaceStorage(snapshot);
+
+            test.cluster.startNode(test.cluster.getNode(1));
             assertLastThreeWait(test);
             test.simulation.startAllNodes();
             test.verifyRecovery();
@@ -90,7 +165,7 @@ class SimulatedRollbackTest {
 
     @Test
     void holderOfALostCommitStopsInsteadOfTakingAFullCopy() {
-        assertHolderStops(createProfile(0), test -> {
+        assertHolderStops(createProfile(3, 0), test -> {
             test.runForMillis(1000);
             test.simulation.verifyHistory();
             var flush = test.cluster.getNode(0).getProcess().flushStore();
@@ -101,7 +176,7 @@ class SimulatedRollbackTest {
     @Test
     @ExpectedFailure(issue = "rebooted_holder_discards_lost_commit", message = "the holder stops")
     void rebootedHolderOfALostCommitThatIsOnlyInItsLogStops() {
-        assertHolderStops(createProfile(Long.MAX_VALUE), test -> {
+        assertHolderStops(createProfile(3, Long.MAX_VALUE), test -> {
             ProcessFaults.stallDevice(test.cluster.getNode(0).getStoreDevice());
             test.runForMillis(1000);
         });
@@ -138,8 +213,8 @@ class SimulatedRollbackTest {
         }
     }
 
-    private static ClusterProfile createProfile(long retentionBytes) {
-        ClusterProfile profile = ClusterProfile.createDefault(3);
+    private static ClusterProfile createProfile(int nodeCount, long retentionBytes) {
+        ClusterProfile profile = ClusterProfile.createDefault(nodeCount);
         return new ClusterProfile(
                 profile.weights(),
                 profile.network(),
