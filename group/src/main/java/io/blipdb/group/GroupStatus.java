@@ -1,6 +1,9 @@
 package io.blipdb.group;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What one member knows about the group.
@@ -13,6 +16,8 @@ import java.util.List;
  * @param committedSeqno the highest seqno known to be committed anywhere
  * @param pendingBytes the size of the local broadcasts that are not yet delivered
  * @param throttled whether admission control is slowing broadcasts because a quorum applies too slowly
+ * @param removedMembers members that are no longer configured, but vote and serve until every newcomer has a vote
+ * @param quorumRule whether the votes of a set of member ids are a majority of both the voters and their weight
  */
 public record GroupStatus(
         long clusterId,
@@ -26,9 +31,18 @@ public record GroupStatus(
         long appliedSeqno,
         long pendingBytes,
         boolean throttled,
-        List<MemberStatus> members) {
+        List<MemberStatus> members,
+        List<MemberStatus> removedMembers,
+        Predicate<Set<Integer>> quorumRule) {
+
+    /** Returns the members that may serve clients and apply commits. */
+    public List<MemberStatus> listAllMembers() {
+        return removedMembers.isEmpty()
+                ? members
+                : Stream.concat(members.stream(), removedMembers.stream()).toList();
+    }
     /**
-     * One configured member, which may be the local one.
+     * One member, which may be the local one.
      *
      * @param voting false for a newcomer, or a member with a replaced disk, until it has caught up
      * @param reachable whether it was heard recently by any route

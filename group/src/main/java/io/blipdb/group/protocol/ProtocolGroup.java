@@ -71,7 +71,20 @@ public final class ProtocolGroup implements Group, HostedProtocol {
                 .map(member -> new GroupStatus.MemberStatus(member, false, false, 0, 0, VersionRange.UNKNOWN))
                 .toList();
         this.status = new GroupStatus(
-                Membership.NO_CLUSTER, 0, false, "starting", new View(0, List.of()), 0, -1, 0, 0, 0, false, members);
+                Membership.NO_CLUSTER,
+                0,
+                false,
+                "starting",
+                new View(0, List.of()),
+                0,
+                -1,
+                0,
+                0,
+                0,
+                false,
+                members,
+                List.of(),
+                _ -> false);
     }
 
     @Override

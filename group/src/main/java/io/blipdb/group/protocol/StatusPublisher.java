@@ -5,6 +5,7 @@ import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
 import io.blipdb.group.View;
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.Membership;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
@@ -110,6 +111,7 @@ final class StatusPublisher {
 
     private GroupStatus createStatus(@Nullable Peer sequencer) {
         Replica replica = context.replica();
+        Membership membership = replica.getMembership();
         return new GroupStatus(
                 replica.getClusterId(),
                 components.deliverer.getMembership().clusterVersion(),
@@ -122,9 +124,11 @@ final class StatusPublisher {
                 components.deliverer.getAppliedSeqno(),
                 components.outbox.getPendingBytes(),
                 components.outbox.isThrottled(),
-                replica.getMembership().members().stream()
+                membership.members().stream().map(this::createMemberStatus).toList(),
+                membership.removedMembers().stream()
                         .map(this::createMemberStatus)
-                        .toList());
+                        .toList(),
+                context.peers().createQuorumRule());
     }
 
     private GroupStatus.MemberStatus createMemberStatus(Member member) {

@@ -54,7 +54,8 @@ class QuorumTest {
         int replacedMask = candidateMask & ~presentMask & ((1 << weights.size()) - 1);
         boolean canBeBypassed = IntStream.range(1, 1 << weights.size())
                 .filter(mask -> (mask & presentMask & ~confirmedMask) == mask)
-                .filter(mask -> Integer.bitCount(mask) == 1 || 2 * Integer.bitCount(mask | replacedMask) < weights.size())
+                .filter(mask ->
+                        Integer.bitCount(mask) == 1 || 2 * Integer.bitCount(mask | replacedMask) < weights.size())
                 .anyMatch(mask -> set.isQuorum(selectVoters(~presentMask | mask)));
 
         assertThat(set.isQuorum(selectVoters(presentMask), createDiskStates(confirmedMask, replacedMask)))
@@ -79,9 +80,12 @@ class QuorumTest {
         VoterSet three = createVoterSet(List.of(1, 1, 1));
         VoterSet five = createVoterSet(List.of(1, 1, 1, 1, 1));
         Membership joint = Membership.createUnformed(1, List.of(), 0).withVoterSets(List.of(five, three));
-        assertThat(five.findQuorumValue(Voter::memberId, _ -> DiskState.CONFIRMED)).isEqualTo(2);
-        assertThat(joint.findQuorumValue(Voter::memberId, _ -> DiskState.CONFIRMED)).isEqualTo(1);
-        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2, _ -> DiskState.CONFIRMED)).isFalse();
+        assertThat(five.findQuorumValue(Voter::memberId, _ -> DiskState.CONFIRMED))
+                .isEqualTo(2);
+        assertThat(joint.findQuorumValue(Voter::memberId, _ -> DiskState.CONFIRMED))
+                .isEqualTo(1);
+        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2, _ -> DiskState.CONFIRMED))
+                .isFalse();
     }
 
     private static VoterSet createVoterSet(List<Integer> weights) {

@@ -125,7 +125,7 @@ final class WritesetStager {
 
         boolean isTrailerDue() {
             return preparedNanos.isDone()
-                    && (group.getStatus().members().stream().noneMatch(this::isAwaited)
+                    && (group.getStatus().listAllMembers().stream().noneMatch(this::isAwaited)
                             || isPreparedFor(MIN_MEMBER_TIMEOUT_NANOS
                                     + SLOW_MEMBER_FACTOR * (preparedNanos.resultNow() - previewNanos)));
         }

@@ -88,10 +88,10 @@ public final class ChannelService {
         localAddress = new Advertise(group.getLocalMemberId(), host, port);
     }
 
-    /** Returns the configured members, with port 0 for one that has not published its address. */
+    /** Returns the members that may serve, with port 0 for one that has not published its address. */
     public List<MemberAddress> listMembers() {
         List<MemberAddress> addresses = new ArrayList<>();
-        for (GroupStatus.MemberStatus status : group.getStatus().members()) {
+        for (GroupStatus.MemberStatus status : group.getStatus().listAllMembers()) {
             Member member = status.member();
             Advertise address = registry.get().findAddress(member.id());
             addresses.add(

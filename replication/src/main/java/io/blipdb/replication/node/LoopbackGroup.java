@@ -96,7 +96,9 @@ final class LoopbackGroup implements Group {
                 seqno,
                 0,
                 false,
-                List.of(memberStatus));
+                List.of(memberStatus),
+                List.of(),
+                memberIds -> memberIds.contains(MEMBER.id()));
     }
 
     private void deliver(Delivery delivery) {

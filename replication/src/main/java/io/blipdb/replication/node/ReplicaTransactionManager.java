@@ -96,7 +96,7 @@ record ReplicaTransactionManager(
 
     @Override
     public long getSlowestAppliedSeqno() {
-        return group.getStatus().members().stream()
+        return group.getStatus().listAllMembers().stream()
                 .filter(status ->
                         status.reachable() && isMemberInView(status.member().id()))
                 .filter(status -> status.member().id() != getLocalMemberId())

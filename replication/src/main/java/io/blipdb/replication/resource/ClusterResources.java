@@ -11,8 +11,10 @@ import io.blipdb.storage.DiskSpace;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -33,7 +35,7 @@ public final class ClusterResources {
 
     private static final Limit NO_LIMIT = new Limit("this node", DiskSpace.UNLIMITED.freeBytes());
 
-    private record MemberDisk(Limit limit, int weight, boolean isVolumeUsedByStore) {}
+    private record MemberDisk(int memberId, Limit limit, boolean isVolumeUsedByStore) {}
 
     private final Group group;
     private final Supplier<DiskSpace> localSpace;
@@ -74,7 +76,7 @@ public final class ClusterResources {
                 heapBytesByMember);
         reports.put(group.getLocalMemberId(), report);
         byte[] payload = report.encode();
-        for (MemberStatus status : group.getStatus().members()) {
+        for (MemberStatus status : group.getStatus().listAllMembers()) {
             if (status.member().id() != group.getLocalMemberId()
                     && status.reachable()
                     && status.supportedVersions().newest() >= VersionRange.VERSION_3) {
@@ -96,12 +98,12 @@ public final class ClusterResources {
 
     private void updateLimits() {
         GroupStatus status = group.getStatus();
-        Limit smallestHeap = status.members().stream()
+        Limit smallestHeap = status.listAllMembers().stream()
                 .map(this::getHeapLimit)
                 .min(Comparator.comparingLong(Limit::sizeBytes))
                 .orElse(limits.heap());
         limits = new WriteLimits(
-                findDiskLimit(status), smallestHeap, status.members().size());
+                findDiskLimit(status), smallestHeap, status.listAllMembers().size());
     }
 
     private Limit getHeapLimit(MemberStatus status) {
@@ -119,34 +121,26 @@ public final class ClusterResources {
 
     /**
      * Returns the least headroom of the running members. It passes over a volume that other files have filled, as over
-     * any failed disk, as long as the remaining members are a quorum.
+     * any failed disk, as long as the remaining voters are a quorum.
      */
     private Limit findDiskLimit(GroupStatus status) {
         List<MemberDisk> disks = new ArrayList<>();
-        int totalWeight = 0;
-        int remainingWeight = 0;
-        int remainingCount = 0;
-        for (MemberStatus member : status.members()) {
+        Set<Integer> remainingIds = new HashSet<>();
+        for (MemberStatus member : status.listAllMembers()) {
             int memberId = member.member().id();
-            int weight = member.member().weight();
-            totalWeight += weight;
             if (member.reachable() || status.view().memberIds().contains(memberId)) {
-                remainingWeight += weight;
-                remainingCount++;
+                remainingIds.add(memberId);
                 ResourceReport report = reports.get(memberId);
                 if (report != null) {
                     var limit = new Limit(member.member().name(), report.headroomBytes());
-                    disks.add(new MemberDisk(limit, weight, report.isVolumeUsedByStore()));
+                    disks.add(new MemberDisk(memberId, limit, report.isVolumeUsedByStore()));
                 }
             }
         }
         disks.sort(Comparator.comparingLong(disk -> disk.limit().sizeBytes()));
         for (MemberDisk disk : disks) {
-            remainingWeight -= disk.weight();
-            remainingCount--;
-            boolean isQuorum = 2 * remainingWeight > totalWeight
-                    && 2 * remainingCount > status.members().size();
-            if (disk.isVolumeUsedByStore() || !isQuorum) {
+            remainingIds.remove(disk.memberId());
+            if (disk.isVolumeUsedByStore() || !status.quorumRule().test(remainingIds)) {
                 return disk.limit();
             }
         }

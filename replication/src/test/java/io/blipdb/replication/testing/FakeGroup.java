@@ -15,6 +15,7 @@ import io.blipdb.group.LogPin;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
+import io.blipdb.group.format.VoterSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -219,6 +220,8 @@ public final class FakeGroup implements Group {
                         member.deliveredSeqno,
                         VersionRange.SUPPORTED))
                 .toList();
+        VoterSet voters = VoterSet.createUnassigned(
+                members.stream().map(GroupStatus.MemberStatus::member).toList());
         var view = new View(1, List.copyOf(Sets.difference(shared.members.keySet(), shared.absentMemberIds)));
         return new GroupStatus(
                 1,
@@ -232,7 +235,9 @@ public final class FakeGroup implements Group {
                 0,
                 0,
                 false,
-                members);
+                members,
+                List.of(),
+                memberIds -> voters.isQuorum(voter -> memberIds.contains(voter.memberId())));
     }
 
     private void deliverEntries() {

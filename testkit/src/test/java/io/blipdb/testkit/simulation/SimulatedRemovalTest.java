@@ -99,7 +99,7 @@ class SimulatedRemovalTest {
     }
 
     /** The newcomer answers, but its disk is stalled, so it never gets its vote. */
-    private static void startReplacement(ScriptedCluster test, int replacedId) {
+    static void startReplacement(ScriptedCluster test, int replacedId) {
         List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
         Member added = test.cluster.addNode(1);
         members.remove(replacedId);
