@@ -22,7 +22,7 @@
 | A node started with a readable `encryption.key` | The file was checked only when it was used |
 
 **Elsewhere.** About 150 further statements were compared with MySQL 8.4. They found the same disclosure in `CREATE VIEW` and in joins of `UPDATE`, which the general rule covers. These differences remain,
-and none reaches a row: 1142 or 1054 where MySQL has 1143; `ALTER` also permits `CREATE INDEX` and `DROP INDEX`; a temporary table can be renamed into any database; `EXPLAIN UPDATE` works under `read_only`.
+and none reaches a row: 1142 or 1054 where MySQL has 1143; `EXPLAIN UPDATE` works under `read_only`.
 
 **Test.** `AccessCheckTest`. The check of `encryption.key` was verified on a real node.
 

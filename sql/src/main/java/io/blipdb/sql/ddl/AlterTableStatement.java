@@ -43,12 +43,12 @@ final class AlterTableStatement {
     private AlterTableStatement() {}
 
     static void alterTable(SchemaStatement.AlterTable statement, DefinitionContext context) {
-        QualifiedName name = context.authorizeTable(statement.name(), getRequiredPrivilege(statement, context));
+        QualifiedName name = context.authorizeTable(statement.name(), statement.isIndexStatement() ? Privilege.INDEX : Privilege.ALTER);
         Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
             SchemaChange change =
-                    createChange(new SchemaStatement.AlterTable(statement.name(), actions), table, editor, context);
+                    createChange(new SchemaStatement.AlterTable(statement.name(), actions, statement.isIndexStatement()), table, editor, context);
             boolean visitsRows = SchemaChanges.startChange(editor, table, change);
             checkAlgorithm(statement, table, change.target(), visitsRows);
             return visitsRows ? Optional.of(change) : Optional.empty();
@@ -183,29 +183,5 @@ final class AlterTableStatement {
         return target.getForeignKeys().stream()
                 .skip(target.getForeignKeys().size() - addedCount)
                 .toList();
-    }
-
-    /** INDEX suffices for what CREATE INDEX and DROP INDEX can express. */
-    private static Privilege getRequiredPrivilege(SchemaStatement.AlterTable statement, DefinitionContext context) {
-        QualifiedName name = context.names().resolveTable(statement.name());
-        List<AlterAction> changes = statement.actions().stream()
-                .flatMap(action -> action instanceof AlterAction.Conditional conditional
-                        ? conditional.actions().stream()
-                        : Stream.of(action))
-                .filter(action ->
-                        !(action instanceof AlterAction.RequireAlgorithm || action instanceof AlterAction.RequireLock))
-                .toList();
-        boolean changesOneIndex = changes.size() == 1
-                && switch (changes.getFirst()) {
-                    case AlterAction.DropIndex _ -> true;
-                    case AlterAction.AddConstraint(TableElement.IndexDefinition index) ->
-                        index.kind() != TableElement.IndexKind.PRIMARY;
-                    default -> false;
-                };
-        return changesOneIndex
-                        && context.getAccount()
-                                .hasPrivilege(Privilege.INDEX, new PrivilegeScope(name.database(), name.name()))
-                ? Privilege.INDEX
-                : Privilege.ALTER;
     }
 }

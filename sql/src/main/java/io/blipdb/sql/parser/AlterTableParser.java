@@ -58,7 +58,7 @@ final class AlterTableParser {
             } while (tokens.accept(","));
         }
         parser.acceptPartitioning();
-        return new AlterTable(name, List.copyOf(parser.actions));
+        return new AlterTable(name, List.copyOf(parser.actions), false);
     }
 
     /** Consumes an ALGORITHM or LOCK clause, and adds what it requires to {@code actions}. */

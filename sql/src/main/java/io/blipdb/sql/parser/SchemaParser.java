@@ -248,7 +248,7 @@ final class SchemaParser {
         if (AlterTableParser.acceptMethodClause(tokens, actions)) {
             AlterTableParser.acceptMethodClause(tokens, actions);
         }
-        return new AlterTable(table, List.copyOf(actions));
+        return new AlterTable(table, List.copyOf(actions), true);
     }
 
     private static CreateView parseView(TokenCursor tokens, ViewMode mode) {

@@ -152,25 +152,6 @@ class SqlKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "CREATE INDEX by_event ON entry (event_id, id)",
-                "DROP INDEX event_id ON entry",
-                "CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO private.cart"
-            })
-    @ExpectedFailure(issue = "definition_privilege_differences", message = "MySQL: error 1142, BlipDB: 0 affected")
-    void definitionNeedsThePrivilegesThatItNeedsInMySql(String statement) throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            connector
-                    .openSession()
-                    .executeScript(
-                            ENTRIES
-                                    + "CREATE USER IF NOT EXISTS designer; GRANT ALTER, CREATE TEMPORARY TABLES ON * TO designer; CREATE DATABASE IF NOT EXISTS private");
-            return connector.openSession("designer").executeScript(statement);
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
                 "CREATE TABLE t (n INT(2) ZEROFILL, s TEXT AS (CONCAT('x', n)) STORED); INSERT INTO t (n) VALUES (5); ALTER TABLE t MODIFY n INT(4) ZEROFILL; SELECT s FROM t",
                 "CREATE TABLE t (n INT); INSERT INTO t VALUES (1000); ALTER TABLE t ADD v TINYINT AS (n) VIRTUAL",
                 "CREATE TABLE t (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO t VALUES (0, 'b'), (0, 'a'); ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE; SELECT name FROM t ORDER BY id"

@@ -36,8 +36,10 @@ public sealed interface SchemaStatement extends Statement {
     /**
      * ALTER TABLE, CREATE INDEX or DROP INDEX. LOCK=NONE, FORCE and ENABLE or DISABLE KEYS choose a method rather
      * than a result and leave no action, so {@code actions} can be empty.
+     *
+     * @param isIndexStatement whether it was written as CREATE INDEX or DROP INDEX
      */
-    record AlterTable(TableName name, List<AlterAction> actions) implements SchemaStatement {}
+    record AlterTable(TableName name, List<AlterAction> actions, boolean isIndexStatement) implements SchemaStatement {}
 
     record DropTable(List<TableName> names, boolean temporary, boolean ifExists) implements SchemaStatement {}
 

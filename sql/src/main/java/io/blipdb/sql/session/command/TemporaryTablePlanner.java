@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.command;
 
+import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -46,9 +47,7 @@ public final class TemporaryTablePlanner {
             when drop.temporary() || drop.names().stream().anyMatch(this::isTemporary) -> planDrop(drop);
             case SchemaStatement.TruncateTable(TableName name) when isTemporary(name) -> planTruncate(getTable(name));
             case SchemaStatement.AlterTable alter
-            when isTemporary(alter.name()) ->
-                SessionCommand.afterCommit(
-                        new TemporaryTableAlteration(getTable(alter.name()), alter.actions(), names)::execute);
+            when isTemporary(alter.name()) -> planAlter(alter);
             default -> catalogService.plan(statement, planning);
         };
     }
@@ -114,6 +113,26 @@ public final class TemporaryTablePlanner {
                 });
     }
 
+    /** As in MySQL, a new name needs the privileges of a base table with that name. */
+    private ExecutableStatement planAlter(SchemaStatement.AlterTable alter) {
+        for (AlterAction action : alter.actions()) {
+            if (action instanceof AlterAction.RenameTo(TableName newName)) {
+                QualifiedName name = names.resolveTable(newName);
+                planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.INSERT, name.database(), name.name()));
+                planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.CREATE, name.database(), name.name()));
+            }
+        }
+        var alteration = new TemporaryTableAlteration(getTable(alter.name()), alter.actions(), names);
+        return SessionCommand.afterCommit(context -> {
+            for (AlterAction action : alter.actions()) {
+                if (action instanceof AlterAction.RenameTo(TableName newName)) {
+                    checkDatabase(names.resolveTable(newName));
+                }
+            }
+            alteration.execute(context);
+        });
+    }
+
     private static ExecutableStatement planTruncate(Table table) {
         return SessionCommand.afterCommit(context -> {
             TemporaryTables tables = context.getState().getTemporaryTables();
@@ -125,10 +144,14 @@ public final class TemporaryTablePlanner {
     private QualifiedName authorizeCreation(TableName tableName) {
         QualifiedName name = names.resolveTable(tableName);
         planning.requirePrivilege(RequiredPrivilege.ofDatabase(Privilege.CREATE_TEMPORARY_TABLES, name.database()));
+        checkDatabase(name);
+        return name;
+    }
+
+    private void checkDatabase(QualifiedName name) {
         if (Database.isSystemName(catalog.getDatabase(name.database()).name())) {
             throw SqlException.unsupported("temporary tables in a system database");
         }
-        return name;
     }
 
     private boolean isTemporary(TableName name) {
