@@ -185,7 +185,8 @@ public final class Node {
                 resources.getWorkerThreadCount(),
                 config.sql().slowQueryThreshold(),
                 config.dataDirectory(),
-                new PasswordCipher(config.getCredentials()::readEncryptionKey));
+                new PasswordCipher(config.getCredentials()::readEncryptionKey),
+                config.dataDirectory().resolve("connection-ids"));
     }
 
     private static Function<ChannelService, MySqlServerOptions> loadServerOptions(

@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
@@ -9,7 +12,8 @@ import java.util.function.LongPredicate;
 /**
  * Allocates connection ids that are unique in the cluster, without waiting for any other node. An id is the member id
  * followed by a counter. A session keeps its id when it moves, and may outlive a wrap of that counter or a restart of
- * its first node, so its current node keeps reserving the id there. Thread-safe.
+ * its first node, so its current node keeps reserving the id there. Reservations expire only while this node can
+ * receive their renewals, and a {@link ConnectionIdFile} keeps them over a restart. Thread-safe.
  */
 final class ConnectionIds {
     /** With 6 bits of member id this leaves the sign bit clear, since some drivers read the id as a signed number. */
@@ -19,8 +23,11 @@ final class ConnectionIds {
 
     private final long prefix;
     private final AtomicInteger counter;
-    private final Cache<Long, Boolean> reservedIds =
-            Caffeine.newBuilder().expireAfterWrite(RESERVATION_DURATION).build();
+    private final AtomicLong connectedNanos = new AtomicLong();
+    private final Cache<Long, Boolean> reservedIds = Caffeine.newBuilder()
+            .ticker(connectedNanos::get)
+            .expireAfterWrite(RESERVATION_DURATION)
+            .build();
 
     ConnectionIds(int memberId, int initialCounter) {
         prefix = (long) memberId << COUNTER_BITS;
@@ -40,8 +47,28 @@ final class ConnectionIds {
         return id;
     }
 
-    /** Keeps {@code id} from being allocated during the next minute. */
+    /** Keeps {@code id} from being allocated during the next minute of {@link #addConnectedTime}. */
     void reserveId(long id) {
         reservedIds.put(id, true);
+    }
+
+    /** Records that the node has spent {@code duration} in the primary component. */
+    void addConnectedTime(Duration duration) {
+        connectedNanos.addAndGet(duration.toNanos());
+    }
+
+    int getCounter() {
+        return counter.get();
+    }
+
+    void setCounter(int value) {
+        counter.set(value);
+    }
+
+    /** Returns the ids of this node's range that are reserved or among {@code openIds}. */
+    List<Long> listUsedIds(List<Long> openIds) {
+        return Stream.concat(openIds.stream(), reservedIds.asMap().keySet().stream())
+                .filter(id -> getOriginMemberId(id) == getOriginMemberId(prefix))
+                .toList();
     }
 }

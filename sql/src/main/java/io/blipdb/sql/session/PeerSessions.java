@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -50,7 +51,7 @@ final class PeerSessions implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("peer-sessions").daemon().factory());
 
-    PeerSessions(SessionRegistry sessions, PeerMessenger messenger) {
+    PeerSessions(SessionRegistry sessions, PeerMessenger messenger, BooleanSupplier isPrimary) {
         this.sessions = sessions;
         this.messenger = messenger;
         messenger.setMessageHandler(this::handleMessage);
@@ -60,7 +61,12 @@ final class PeerSessions implements AutoCloseable {
                 RESEND_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
         timer.scheduleWithFixedDelay(
-                this::reserveForeignIds,
+                () -> {
+                    reserveForeignIds();
+                    if (isPrimary.getAsBoolean()) {
+                        sessions.getIds().addConnectedTime(Duration.ofMillis(RESERVATION_INTERVAL_MILLIS));
+                    }
+                },
                 RESERVATION_INTERVAL_MILLIS,
                 RESERVATION_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);

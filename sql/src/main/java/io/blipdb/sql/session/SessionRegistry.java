@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -59,6 +60,14 @@ final class SessionRegistry {
 
     long allocateId() {
         return ids.allocateId(id -> sessions.containsKey(id) || isKilled(id));
+    }
+
+    ConnectionIds getIds() {
+        return ids;
+    }
+
+    List<Long> listOpenIds() {
+        return List.copyOf(sessions.keySet());
     }
 
     void reserveId(long id) {

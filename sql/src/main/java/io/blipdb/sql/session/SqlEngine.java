@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.nio.file.Path;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -52,6 +53,7 @@ public final class SqlEngine implements AutoCloseable {
     private final DigestTable statementDigests = new DigestTable();
     private final SessionRegistry sessions;
     private final PeerSessions peerSessions;
+    private final @Nullable ConnectionIdFile connectionIdFile;
     private final CatalogTransactions catalogTransactions;
     private final BinaryLog binaryLog;
     private final PasswordCipher passwordCipher;
@@ -83,7 +85,9 @@ public final class SqlEngine implements AutoCloseable {
         globalVariables = clusterVariables.getValues();
         localCatalog = new LocalCatalog(transactionManager, catalogCache, clusterVariables);
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
-        peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger());
+        peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger(), transactionManager::isPrimary);
+        Path idPath = options.connectionIdFile();
+        connectionIdFile = idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
         catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
         workers = new WorkerPool(options.workerThreadCount());
         passwordCipher = options.passwordCipher();
@@ -187,6 +191,9 @@ public final class SqlEngine implements AutoCloseable {
         binaryLog.close();
         catalogService.close();
         peerSessions.close();
+        if (connectionIdFile != null) {
+            connectionIdFile.close();
+        }
         namedLocks.close();
         tableLocks.close();
         digests.close();

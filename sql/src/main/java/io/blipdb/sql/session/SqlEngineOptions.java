@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import org.jspecify.annotations.Nullable;
 import io.blipdb.sql.follower.PasswordCipher;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.time.Duration;
  * @param slowQueryThreshold the initial {@code long_query_time}
  * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
  * @param passwordCipher encrypts the password of a replication source
+ * @param connectionIdFile keeps the connection ids of moved sessions from being allocated after a restart
  */
 public record SqlEngineOptions(
         String nodeName,
@@ -19,15 +21,16 @@ public record SqlEngineOptions(
         int workerThreadCount,
         Duration slowQueryThreshold,
         Path spillDirectory,
-        PasswordCipher passwordCipher) {
-    /** For an engine that follows no source with a password. */
+        PasswordCipher passwordCipher,
+        @Nullable Path connectionIdFile) {
+    /** For an engine that follows no source with a password, and is not restarted. */
     public SqlEngineOptions(
             String nodeName,
             String rootPassword,
             int workerThreadCount,
             Duration slowQueryThreshold,
             Path spillDirectory) {
-        this(nodeName, rootPassword, workerThreadCount, slowQueryThreshold, spillDirectory, PasswordCipher.WITHOUT_KEY);
+        this(nodeName, rootPassword, workerThreadCount, slowQueryThreshold, spillDirectory, PasswordCipher.WITHOUT_KEY, null);
     }
 
     @Override

@@ -1,16 +1,71 @@
 package io.blipdb.sql.session;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.LongStream;
+import java.util.List;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class ConnectionIdsTest {
+    private static final int COUNTER_PERIOD = 1 << 25;
+
     @Test
     void wrappedCounterSkipsZeroAndTheIdsInUseOnAnyNode() {
         ConnectionIds ids = new ConnectionIds(0, -1);
         ids.reserveId(2);
 
         assertThat(ids.allocateId(id -> id == 1)).isEqualTo(3);
+    }
+
+    @Test
+    void reservationExpiresAfterAMinuteInThePrimaryComponent() {
+        ConnectionIds ids = new ConnectionIds(0, 0);
+        ids.reserveId(1);
+        ids.addConnectedTime(Duration.ofSeconds(59));
+        assertThat(ids.allocateId(_ -> false)).isEqualTo(2);
+
+        ids.setCounter(0);
+        ids.addConnectedTime(Duration.ofSeconds(2));
+        assertThat(ids.allocateId(_ -> false)).isEqualTo(1);
+    }
+
+    @Test
+    void restartedNodeRepeatsNoIdThatMayHaveMoved(@TempDir Path directory) {
+        Path path = directory.resolve("ids");
+        ConnectionIds ids = new ConnectionIds(1, 0);
+        long openId = ids.allocateId(_ -> false);
+        long movedId = ids.allocateId(_ -> false);
+        ids.reserveId(movedId);
+        long recentId;
+        try (var file = new ConnectionIdFile(path, ids, () -> List.of(openId))) {
+            // The counter is about to wrap.
+            ids.setCounter(COUNTER_PERIOD - (1 << 21));
+            file.saveIfDue();
+            recentId = ids.allocateId(_ -> false);
+        }
+
+        ConnectionIds restarted = new ConnectionIds(1, COUNTER_PERIOD - (1 << 21));
+        new ConnectionIdFile(path, restarted, List::of).close();
+
+        assertThat(LongStream.generate(() -> restarted.allocateId(_ -> false))
+                        .limit(1 << 22)
+                        .filter(id -> id == openId || id == movedId || id == recentId))
+                .isEmpty();
+    }
+
+    @Test
+    void damagedFileIsReplaced(@TempDir Path directory) throws IOException {
+        Path path = Files.write(directory.resolve("ids"), new byte[0]);
+        ConnectionIds ids = new ConnectionIds(0, 6);
+        new ConnectionIdFile(path, ids, List::of).close();
+
+        assertThat(ids.allocateId(_ -> false)).isEqualTo(7);
+        assertThat(path).isNotEmptyFile();
     }
 
     @Test
