@@ -6,7 +6,7 @@
 
 **Cause.** The next node takes the session's locks over before the replay. The replayed `IS_FREE_LOCK` or `IS_USED_LOCK` saw a lock that the session had acquired only later.
 
-**Fix.** From cluster version 4 the owner is a recorded input. A replay uses it only if the session itself now holds the lock.
+**Fix.** From cluster version 4 the owner is a recorded input. A replay uses it only if the session itself now holds the lock. A [later fix](bug-many-lock-tests-pin-transaction.md) records fewer owners.
 
 **Rejected.** Repeating every recorded owner. A replay could then apply a write that `IS_FREE_LOCK` guards on top of the changes of a later holder.
 

@@ -9,7 +9,7 @@
 **Fix.** A routed transaction that holds locks commits through a writeset even without writes. It carries the outcome, releases the locks, and reads only a key that
 nobody writes, so it cannot conflict. Earlier releases understand it.
 
-**Remains.** A request of several statements that ends with `ROLLBACK` gets 1213 if its response is lost. Its transaction is rolled back either way.
+**Elsewhere.** [`ROLLBACK`](bug-move-during-transaction-end-gives-1213.md) after other statements of its request.
 
 **Test.** `RouterFailoverTest.commitThatOnlyReleasesALockSucceeds`.
 

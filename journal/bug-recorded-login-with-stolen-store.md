@@ -5,8 +5,14 @@
 **Symptom.** Someone who has a data directory or backup, and has recorded an account's first login on a node without TLS, can log in without the password. The recorded key response decrypts the digest,
 and the digest unmasks `SHA256(password)` in that response, which answers any nonce.
 
-**Why no fix is possible within the other promises.** Three promises meet: stock drivers log in without TLS or options, also for the first time on a node; a backup restores the accounts; and a backup has no keys.
-So a restored node verifies a first login from the backup and the bytes on the wire alone, and whoever has both can compute all that the node does. To verify an answer to a fresh nonce, the node needs the digest, and the digest with any one answer yields the hash.
+**Why no fix is possible within the other promises.** Let `H` be `SHA256(password)`, and `D` the digest `SHA256(H)`.
+
+1. Stock drivers must log in without options, on every node and also the first time. MariaDB Connector/J then uses neither TLS nor RSA, so all that a node can get from it is `H XOR SHA256(D, nonce)`, or the SHA-1 equivalent, for nonces of its choice.
+2. A backup must restore the accounts into a new cluster, and has no keys. So that cluster decides a login from the backup and the bytes on the wire alone. Whoever has both can compute all that it does.
+3. Either it can check the answer to an unpredictable nonce. That takes the mask, and so `D`; the mask and the recorded answer yield `H`, which answers every nonce.
+4. Or it can check only a stored set of nonces. Then it either asks one again, for which a recorded answer is valid, or runs out of them and refuses the right password.
+
+Step 2 is needed: the promises about drivers and plugins alone would permit a key outside the data directory and the backup.
 
 | Option | What it breaks |
 |---|---|

@@ -11,4 +11,4 @@ Its replay then reads the result from the record; a replay that asks for another
 
 **Test.** `SessionMoveFaultTest.idleHolderKeepsItsNamedLockBeyondTheEvictionOfItsNode`.
 
-**Cost.** The record has a new kind of input. Speed was not measured. Other external effects remain [open](bug-transaction-pinned-after-get-lock.md).
+**Cost.** The record has a new kind of input. Speed was not measured. Other external effects [abort the transaction](bug-transaction-pinned-after-get-lock.md).

@@ -1,4 +1,4 @@
-# An external effect pins a session for its whole transaction (open in part)
+# An external effect pins a session for its whole transaction
 
 **Found by** an independent test of the router.
 
@@ -8,7 +8,9 @@
 
 **Fixed** for [`GET_LOCK`](bug-routed-named-lock-holder-is-closed.md). The others cannot be replayed in that way: the file is not recorded, and a replay after `RELEASE_LOCK` would run without its lock.
 
-**Not built.** Such a session could move with its transaction aborted, and get 1213. It must do so only when its node is lost, or a blip would cause an error, so the router needs a second kind of movability.
-Today the connection closes and the transaction is rolled back; nothing commits in part.
+**Fix for the others**, and for long or `WITH CONSISTENT SNAPSHOT` transactions. The node exports the session as it would be with its transaction aborted, under a flag of its own. The router resumes it only once its stream is lost, so a blip causes no error.
+The next statement gets 1213. Commits of such transactions now carry an outcome, and other lasting effects need a pin, as in any movable session. Nodes of release 0.2.0 can resume it; its routers ignore the flag.
 
-**Test.** `SessionMoveFaultTest.idleTransactionAfterAnExternalEffectOutlivesItsNode`, expected to fail.
+**Test.** `SessionMoveFaultTest.sessionWhoseTransactionCannotBeReplayedOutlivesItsNode`, and the two tests after it.
+
+**Cost.** Responses in such transactions carry the session's status. Speed was not measured.

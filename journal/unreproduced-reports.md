@@ -16,12 +16,6 @@ Each of the README's known issues has a test. These reports have none. All attem
 | The manual said that open writers get 1213 in a collation migration | Two transactions that stayed open across the migration of their tables both committed. The manual was wrong. |
 | One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
 
-## Only on real processes
-
-| Report | What was tried |
-|---|---|
-| After a cut of 0.5 s, a routed `FOR UPDATE NOWAIT` got 3572 for a row that no open transaction had locked | With 18 clients on private rows, each of three runs had such errors within 0.2 s after a cut, and so had release 0.2.0. From reading, the old node's lock request reaches the log after the transaction has ended elsewhere, and its release follows in a later entry. Four scripted simulations did not hit that interval. |
-
 ## Latency
 
 No untimed test can show these, and a timed one would fail on a busy machine.

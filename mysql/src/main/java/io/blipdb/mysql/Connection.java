@@ -143,7 +143,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     void closeIfDrained() {
         if (loop.isDraining()
-                && (isIdle || dispatcher.isSendingLog())
+                && ((isIdle && !isReceivingRequest()) || dispatcher.isSendingLog())
                 && !session.getState().getTransaction().isOpen()) {
             isClosing = true;
             transport.closeForShutdown();
@@ -279,6 +279,11 @@ final class Connection implements LoginQueue.PendingLogin {
         dispatcher.closeStatements();
         session.close();
         loop.removeConnection(this);
+    }
+
+    /** Long data belongs to the execution that follows it. */
+    private boolean isReceivingRequest() {
+        return assembler.hasPartialPayload() || dispatcher.getStatements().hasLongData();
     }
 
     private void processInput() {

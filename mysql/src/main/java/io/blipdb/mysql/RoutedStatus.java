@@ -1,9 +1,9 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.SessionMigration;
 import io.blipdb.sql.type.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The part of a routed session's state that every request replaces.
@@ -24,13 +24,13 @@ record RoutedStatus(int lastStatementId, int resumeOffset, int resumeSequenceId,
                 Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
     }
 
-    /** Encodes the current status of {@code session}. */
-    static byte[] encode(int lastStatementId, int resumeOffset, int resumeSequenceId, SessionMigration session) {
+    /** Encodes the session status that {@code exporter} appends. */
+    static byte[] encode(int lastStatementId, int resumeOffset, int resumeSequenceId, Consumer<ByteWriter> exporter) {
         ByteWriter output = ByteWriter.getScratch(HEADER_BYTES);
         output.writeLong(lastStatementId, Integer.BYTES);
         output.writeLong(resumeOffset, Integer.BYTES);
         output.writeLong(resumeSequenceId, Short.BYTES);
-        session.exportStatus(output);
+        exporter.accept(output);
         return output.takeBytes();
     }
 }

@@ -37,6 +37,8 @@ final class SessionExporter {
     /** Whether the router's copy is complete. An incomplete record stays so until its transaction ends. */
     private boolean isMovable;
 
+    private boolean isResumableAfterLoss;
+
     SessionExporter(Connection connection, SettingsSigner signer, InetSocketAddress address) {
         this.connection = connection;
         this.signer = signer;
@@ -50,6 +52,11 @@ final class SessionExporter {
     /** Returns what the router was told last, on which it may act until the next response. */
     boolean isMovable() {
         return isMovable;
+    }
+
+    /** Returns whether the router would resume the session, perhaps without its transaction, if this stream were lost. */
+    boolean isResumable() {
+        return isMovable || isResumableAfterLoss;
     }
 
     /** Records that the session has been recreated from {@code resumed}, which the router still holds. */
@@ -72,6 +79,10 @@ final class SessionExporter {
         isMovable = (isMovable || additions == null) && canExport();
         int flags = (isRefused ? Progress.REFUSED : 0)
                 | (additions == null || additions.isFirst() ? Progress.CLEARS_RECORD : 0);
+        isResumableAfterLoss = !isMovable && additions != null && canExportSettings();
+        if (isResumableAfterLoss) {
+            return describeAbortedSession(flags);
+        }
         if (!isMovable) {
             return new Progress(flags, List.of(), Fields.NO_BYTES, Fields.NO_BYTES);
         }
@@ -116,8 +127,23 @@ final class SessionExporter {
         return hasReplayedSettings || session.getSettingsVersion() != sentSettingsVersion;
     }
 
+    private Progress describeAbortedSession(int flags) {
+        List<StateEntry> changes = updateSettings(null, listStatementChanges());
+        statements.clearChanges();
+        return new Progress(
+                flags | Progress.RESUMABLE_AFTER_LOSS | Progress.CLEARS_RECORD,
+                changes,
+                RoutedStatus.encode(
+                        statements.getLastId(), 0, CommandDispatcher.NO_CONTINUATION, migration::exportAbortedStatus),
+                Fields.NO_BYTES);
+    }
+
     private boolean canExport() {
-        return connection.isAuthenticated() && migration.isMovable() && !statements.hasLongData();
+        return migration.isMovable() && canExportSettings();
+    }
+
+    private boolean canExportSettings() {
+        return connection.isAuthenticated() && migration.isResumable() && !statements.hasLongData();
     }
 
     private List<StateEntry> listStatementChanges() {
@@ -171,7 +197,7 @@ final class SessionExporter {
     }
 
     private byte[] encodeStatus(int resumeOffset, int resumeSequenceId) {
-        return RoutedStatus.encode(statements.getLastId(), resumeOffset, resumeSequenceId, migration);
+        return RoutedStatus.encode(statements.getLastId(), resumeOffset, resumeSequenceId, migration::exportStatus);
     }
 
     /** Includes the executed statement, which the transaction may yet close or give other parameter types. */

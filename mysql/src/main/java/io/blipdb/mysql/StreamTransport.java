@@ -72,6 +72,7 @@ final class StreamTransport implements Transport {
         connection = new Connection(this, endpoint.getLoop(), connectionId);
         session = connection.getOutput().getSession();
         session.getMigration().allowMoves();
+        session.getMigration().setStream(endpoint.getId(), id);
         exporter = new SessionExporter(connection, endpoint.getSigner(), address);
     }
 
@@ -238,7 +239,7 @@ final class StreamTransport implements Transport {
         }
         if (pin == null) {
             pin = new CompletableFuture<>();
-            if (exporter.isMovable()) {
+            if (exporter.isResumable()) {
                 output.sendFrame(FrameType.PIN, _ -> {});
             } else {
                 pin.complete(true);
@@ -251,7 +252,7 @@ final class StreamTransport implements Transport {
     public CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
         // An ended stream has released part of its session, which an outcome would pass on to the router.
         byte[] outcome =
-                isEnded || pin != null || hasSentOutput || !exporter.isMovable() ? null : encodeOutcome(commit);
+                isEnded || pin != null || hasSentOutput || !exporter.isResumable() ? null : encodeOutcome(commit);
         return outcome == null
                 ? pinSession().<@Nullable CommitTag>thenApply(_ -> null)
                 : CompletableFuture.<@Nullable CommitTag>completedFuture(new CommitTag(endpoint.getId(), id, outcome));
@@ -377,6 +378,8 @@ final class StreamTransport implements Transport {
     private void closeConnection() {
         if (mayContinueElsewhere()) {
             session.getMigration().closeForMove();
+        } else if (isMoving && exporter.isResumable()) {
+            session.getMigration().closeForResumption();
         }
         connection.onClosed();
     }

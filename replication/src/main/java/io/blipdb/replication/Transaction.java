@@ -279,6 +279,12 @@ public interface Transaction extends AutoCloseable {
      */
     void setLockOwner(long ownerId, int attempt);
 
+    /**
+     * Follows {@link #setLockOwner}, and makes the lock requests fail once this stream of a router is fenced. It needs
+     * cluster version 4.
+     */
+    void setLockStream(long channelId, int streamId);
+
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
     boolean holdsLocks();
 

@@ -7,12 +7,16 @@ import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.testing.ClusterFixture;
+import io.blipdb.replication.testing.Rows;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ChannelFenceTest extends ClusterFixture {
     private static final long CHANNEL_ID = 77;
@@ -45,6 +49,27 @@ class ChannelFenceTest extends ClusterFixture {
 
         assertThat(cluster.awaitFailure(commit)).isEqualTo(Reason.OUTCOME_UNKNOWN);
         assertThat(cluster.readValue(2, 10)).isNull();
+        cluster.assertReplicasAreIdentical();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WAIT", "NOWAIT"})
+    void lockRequestOfAFencedStreamLocksNothing(LockWaitPolicy policy) {
+        Transaction fenced = beginAttempt(0, 1);
+        cluster.executeStatement(fenced, lockRow(10, policy));
+        fenceStreams(1, Set.of(), Set.of(1));
+
+        Reason lateFailure = cluster.awaitFailure(cluster.startStatement(fenced, lockRow(11, policy)));
+        cluster.getScheduler().runUntilIdle();
+        assertCommits(executeOn(2, lockRow(11, LockWaitPolicy.NOWAIT)));
+        assertThat(lateFailure).isEqualTo(Reason.LOCK_WAIT_TIMEOUT);
+
+        cluster.awaitSuccess(fenced.rollback());
+        cluster.getScheduler().runUntilIdle();
+        Transaction moved = beginAttempt(1, 4);
+        cluster.awaitSuccess(moved.takeOverLocks());
+        cluster.executeStatement(moved, lockRow(11, policy));
+        assertCommits(moved);
         cluster.assertReplicasAreIdentical();
     }
 
@@ -104,6 +129,17 @@ class ChannelFenceTest extends ClusterFixture {
         cluster.getScheduler().advanceClock(ChannelService.EXPIRY_INTERVAL);
         cluster.tickNodes();
         cluster.getScheduler().runUntilIdle();
+    }
+
+    private Transaction beginAttempt(int nodeId, int streamId) {
+        Transaction transaction = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
+        transaction.setLockOwner(1, streamId);
+        transaction.setLockStream(CHANNEL_ID, streamId);
+        return transaction;
+    }
+
+    private static Consumer<Transaction> lockRow(int rowId, LockWaitPolicy policy) {
+        return transaction -> transaction.lockRow(Rows.createKey(rowId), LockMode.EXCLUSIVE, policy);
     }
 
     private ChannelService getChannels(int nodeId) {

@@ -30,6 +30,11 @@ public final class PacketAssembler {
         return lastSequenceId;
     }
 
+    /** Returns whether a payload has begun to arrive, and is incomplete. */
+    public boolean hasPartialPayload() {
+        return headerBytes > 0 || receivedBytes > 0;
+    }
+
     /**
      * Consumes {@code input} up to the end of the next payload. Returns null if that is still incomplete.
      *

@@ -316,7 +316,7 @@ public final class Applier {
 
     private void certifyMessage(Delivery.Message message, Iterator<Writeset> writesets, Listener listener) {
         if (LockEntryFormat.isLockEntry(message.payload())) {
-            locks.applyEntry(message, certifier.getWindow());
+            locks.applyEntry(message, certifier.getWindow(), certifier.getChannels());
             return;
         }
         if (Writeset.isMarker(message.payload())) {

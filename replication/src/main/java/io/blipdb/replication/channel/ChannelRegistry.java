@@ -26,8 +26,13 @@ public final class ChannelRegistry {
 
     /** Returns whether the stream of {@code tag} may commit. A channel that is not open admits nothing. */
     public boolean admitsCommit(CommitTag tag) {
-        ChannelState channel = channels.get(tag.channelId());
-        return channel != null && channel.admitsCommit(tag.streamId());
+        return admitsStream(tag.channelId(), tag.streamId());
+    }
+
+    /** Returns whether the channel is open, and the stream is not fenced. */
+    public boolean admitsStream(long channelId, int streamId) {
+        ChannelState channel = channels.get(channelId);
+        return channel != null && channel.admitsCommit(streamId);
     }
 
     /** Loads what the commit of {@code tag} uses into the CPU cache. The caller must store the meaningless result. */

@@ -23,6 +23,9 @@ public final class LockEntryFormat {
     private static final int PROBE = 6;
     private static final int EXPIRE = 7;
 
+    /** Added to the type of a request whose identity is followed by its stream. It needs cluster version 4. */
+    private static final int STREAM_FLAG = 0x40;
+
     private LockEntryFormat() {}
 
     public static boolean isLockEntry(byte[] payload) {
@@ -51,11 +54,11 @@ public final class LockEntryFormat {
     private static void writeCommand(BinaryWriter writer, LockCommand command) {
         switch (command) {
             case Acquire request -> {
-                request.identity().writeTo(writer.writeByte(ACQUIRE).writeVarint(request.requestId()));
+                writeRequestHeader(writer, ACQUIRE, request.requestId(), request.identity());
                 writeLocks(writer.writeBoolean(request.isInstant()), request.locks());
             }
             case TryAcquire request -> {
-                request.identity().writeTo(writer.writeByte(TRY_ACQUIRE).writeVarint(request.requestId()));
+                writeRequestHeader(writer, TRY_ACQUIRE, request.requestId(), request.identity());
                 writeLocks(writer.writeVarint(request.maxCount()).writeVarint(request.sinceSeqno()), request.locks());
             }
             case TakeOver request ->
@@ -69,21 +72,34 @@ public final class LockEntryFormat {
         }
     }
 
+    private static void writeRequestHeader(BinaryWriter writer, int type, long requestId, OwnerIdentity identity) {
+        identity.writeTo(writer.writeByte(identity.hasStream() ? type | STREAM_FLAG : type)
+                .writeVarint(requestId));
+        if (identity.hasStream()) {
+            writer.writeLong(identity.channelId()).writeVarint(identity.streamId());
+        }
+    }
+
+    private static OwnerIdentity readIdentity(BinaryReader reader, int type) {
+        OwnerIdentity identity = OwnerIdentity.readFrom(reader);
+        return (type & STREAM_FLAG) == 0 ? identity : identity.withStream(reader.readLong(), reader.readVarintAsInt());
+    }
+
     private static LockCommand readCommand(BinaryReader reader, long transactionId) {
         int type = reader.readByte();
         return switch (type) {
-            case ACQUIRE ->
+            case ACQUIRE, ACQUIRE | STREAM_FLAG ->
                 new Acquire(
                         transactionId,
                         reader.readVarint(),
-                        OwnerIdentity.readFrom(reader),
+                        readIdentity(reader, type),
                         reader.readBoolean(),
                         readLocks(reader));
-            case TRY_ACQUIRE ->
+            case TRY_ACQUIRE, TRY_ACQUIRE | STREAM_FLAG ->
                 new TryAcquire(
                         transactionId,
                         reader.readVarint(),
-                        OwnerIdentity.readFrom(reader),
+                        readIdentity(reader, type),
                         reader.readVarintAsInt(),
                         reader.readVarint(),
                         readLocks(reader));

@@ -17,6 +17,9 @@ sealed interface LockEvent {
     /** Another node has cancelled its wait. */
     record WaitRevoked(long transactionId) implements LockEvent {}
 
+    /** Its request was ignored, because its session has left this node. */
+    record Fenced(long transactionId, long requestId) implements LockEvent {}
+
     /** It has lost its locks, because of {@code awaitedLock} if that is known. */
     record LocksLost(long transactionId, @Nullable Access awaitedLock) implements LockEvent {}
 }

@@ -11,6 +11,7 @@ import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
@@ -245,14 +246,38 @@ public final class LockManager {
     }
 
     /** Applies a message for which {@link LockEntryFormat#isLockEntry} is true. */
-    public void applyEntry(Delivery.Message message, ConflictWindow window) {
+    public void applyEntry(Delivery.Message message, ConflictWindow window, ChannelRegistry channels) {
         LockOutbox.Entry entry = (LockOutbox.Entry) message.context();
         List<LockCommand> commands = entry == null ? LockEntryFormat.decodeEntry(message.payload()) : entry.commands;
-        table.applyCommands(commands, message.originId(), message.seqno(), window::hasConflict);
+        table.applyCommands(
+                rejectFencedRequests(commands, message.originId(), channels),
+                message.originId(),
+                message.seqno(),
+                window::hasConflict);
         if (entry != null) {
             appliedCommands.addAll(commands);
             outbox.onEntryEnded();
         }
+    }
+
+    /** Returns the other commands. A session that has moved may have ended its transaction, and would leave the locks. */
+    private List<LockCommand> rejectFencedRequests(List<LockCommand> commands, int originId, ChannelRegistry channels) {
+        List<LockCommand> admitted = new ArrayList<>(commands.size());
+        for (LockCommand command : commands) {
+            OwnerIdentity identity = switch (command) {
+                case LockCommand.Acquire request -> request.identity();
+                case LockCommand.TryAcquire request -> request.identity();
+                default -> OwnerIdentity.NONE;
+            };
+            if (command instanceof LockCommand.Request request
+                    && identity.hasStream()
+                    && !channels.admitsStream(identity.channelId(), identity.streamId())) {
+                collectEvent(originId, new LockEvent.Fenced(request.transactionId(), request.requestId()));
+            } else {
+                admitted.add(command);
+            }
+        }
+        return admitted;
     }
 
     /** Loads the locks of {@code writesets}, which the applier is about to certify, into the CPU cache. */

@@ -75,6 +75,10 @@ public final class LockOwner {
         identity = new OwnerIdentity(ownerId, attempt);
     }
 
+    public void setStream(long channelId, int streamId) {
+        identity = identity.withStream(channelId, streamId);
+    }
+
     /** Tells whether the transaction ends with its current statement. Its first lock command fixes that. */
     public void setSingleStatement(boolean isSingleStatement) {
         if (!hasSentCommand && !identity.isMovable()) {

@@ -177,6 +177,16 @@ final class LockRequests {
                         new TransactionException(
                                 Reason.DEADLOCK, "Waiting for the row lock would deadlock", keyspaceId));
             }
+            case LockEvent.Fenced fenced -> {
+                // The session's next node takes the earlier locks over, whatever this failure ends.
+                if (owner.holdsPromisedLocks) {
+                    owner.prepareMove();
+                }
+                answerRequest(
+                        owner,
+                        fenced.requestId(),
+                        new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "The session has left this node"));
+            }
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
             case LockEvent.LocksLost loss -> handleLockLoss(owner, loss.awaitedLock());
         }

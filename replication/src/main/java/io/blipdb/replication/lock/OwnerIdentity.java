@@ -3,12 +3,28 @@ package io.blipdb.replication.lock;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 
-/** Names one attempt of a transaction that can move between nodes. An {@code ownerId} of 0 means that it cannot. */
-record OwnerIdentity(long ownerId, int attempt) {
+/**
+ * Names one attempt of a transaction that can move between nodes. An {@code ownerId} of 0 means that it cannot.
+ *
+ * @param channelId with {@code streamId}, the stream whose fence ends the attempt's requests, or 0. The table ignores both.
+ */
+record OwnerIdentity(long ownerId, int attempt, long channelId, int streamId) {
     static final OwnerIdentity NONE = new OwnerIdentity(0, 0);
 
     /** Of a transaction that ends with its only statement. No client sees its locks, so other nodes may revoke them. */
     static final OwnerIdentity SINGLE_STATEMENT = new OwnerIdentity(0, 1);
+
+    OwnerIdentity(long ownerId, int attempt) {
+        this(ownerId, attempt, 0, 0);
+    }
+
+    OwnerIdentity withStream(long newChannelId, int newStreamId) {
+        return new OwnerIdentity(ownerId, attempt, newChannelId, newStreamId);
+    }
+
+    boolean hasStream() {
+        return channelId != 0;
+    }
 
     boolean isMovable() {
         return ownerId != 0;

@@ -569,6 +569,11 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public void setLockStream(long channelId, int streamId) {
+        settings.getLockOwner().setStream(channelId, streamId);
+    }
+
+    @Override
     public long getLockId() {
         return settings.getLockId();
     }

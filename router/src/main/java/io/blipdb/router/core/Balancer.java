@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -73,10 +74,16 @@ final class Balancer {
     /** Draws a healthy channel by weight, or returns null. */
     @Nullable
     NodeChannel chooseChannel() {
+        return chooseChannel(_ -> true);
+    }
+
+    /** Draws among the healthy channels that match {@code filter}. */
+    @Nullable
+    NodeChannel chooseChannel(Predicate<NodeChannel> filter) {
         NodeChannel chosen = null;
         double totalWeight = 0;
         for (Map.Entry<NodeChannel, Share> entry : shareByChannel.entrySet()) {
-            if (entry.getKey().isHealthy()) {
+            if (entry.getKey().isHealthy() && filter.test(entry.getKey())) {
                 totalWeight += entry.getValue().weight;
                 if (random.nextDouble() * totalWeight < entry.getValue().weight) {
                     chosen = entry.getKey();

@@ -2,15 +2,21 @@ package io.blipdb.router.core;
 
 import com.google.common.primitives.Bytes;
 import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.NodeAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The bytes of a login in progress. A node that is given the ticket sends the same greeting, so the login can be repeated
  * there from the client's recorded input. The client sees only the output that it has not received before.
  */
 final class LoginRecord {
+    /** The nodes that have answered with error 1040 instead of a greeting. */
+    private final Set<String> fullNodeNames = new HashSet<>();
+
     private byte[] ticket = Fields.NO_BYTES;
     private byte[] input = Fields.NO_BYTES;
     private byte[] output = Fields.NO_BYTES;
@@ -52,6 +58,19 @@ final class LoginRecord {
         outputOffset += received.length;
         bytes.skipBytes(repeatedBytes);
         return true;
+    }
+
+    /** Returns whether {@code bytes}, with which {@code node} has closed the login, are error 1040 instead of a greeting. */
+    boolean tryRecordRefusal(NodeAddress node, ByteBuf bytes) {
+        boolean isRefusal = outputOffset == 0 && RouterError.TOO_MANY_CONNECTIONS.matchesPacket(bytes);
+        if (isRefusal) {
+            fullNodeNames.add(node.name());
+        }
+        return isRefusal;
+    }
+
+    boolean isRefusedBy(NodeAddress node) {
+        return fullNodeNames.contains(node.name());
     }
 
     /** Returns true unless an earlier node has already had the client start TLS. */

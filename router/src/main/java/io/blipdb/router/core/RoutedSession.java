@@ -128,8 +128,10 @@ public final class RoutedSession {
             }
             case LOST -> onStreamLost(source);
             case CLOSE -> {
-                tryWriteOutput(body);
-                close();
+                if (!tryRepeatRefusedLogin(source, body)) {
+                    tryWriteOutput(body);
+                    close();
+                }
             }
             default -> throw new IllegalArgumentException("a node sent " + type + " for a stream");
         }
@@ -139,7 +141,7 @@ public final class RoutedSession {
     void onStreamLost(Stream source) {
         if (source.equals(probe)) {
             endProbe();
-        } else if (canMove()) {
+        } else if (canMove() || (phase != Phase.PINNED && phase != Phase.CLOSED && image.isResumableAfterLoss())) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else {
             closeAsLost();
@@ -244,7 +246,7 @@ public final class RoutedSession {
     void attachOrWait() {
         Stream promoted = probe;
         probe = null;
-        NodeChannel channel = promoted == null ? router.chooseChannel(login != null) : promoted.channel();
+        NodeChannel channel = promoted == null ? chooseChannel() : promoted.channel();
         router.setWaiting(this, channel == null);
         if (channel == null) {
             return;
@@ -267,6 +269,26 @@ public final class RoutedSession {
             opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
             sendRequest(opened);
         }
+    }
+
+    private @Nullable NodeChannel chooseChannel() {
+        NodeChannel channel = login == null ? null : chooseChannelWithCapacity(login);
+        return channel == null ? router.chooseChannel(login != null) : channel;
+    }
+
+    private @Nullable NodeChannel chooseChannelWithCapacity(LoginRecord pendingLogin) {
+        return router.getBalancer().chooseChannel(channel -> !pendingLogin.isRefusedBy(channel.getNode()));
+    }
+
+    /** A blip can fill a node with sessions. Its error 1040 reaches the client only if no other healthy node is left. */
+    private boolean tryRepeatRefusedLogin(Stream source, ByteBuf output) {
+        if (login == null
+                || !login.tryRecordRefusal(source.channel().getNode(), output)
+                || chooseChannelWithCapacity(login) == null) {
+            return false;
+        }
+        leaveStream(RouterCounter.BALANCING_MOVES);
+        return true;
     }
 
     private void startRequest(Stream current) {

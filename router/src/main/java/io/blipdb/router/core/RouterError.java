@@ -14,6 +14,7 @@ enum RouterError {
             "08S01",
             "WSREP has not yet prepared node for application use: the router reaches no node of the primary component");
 
+    private static final int PACKET_HEADER_BYTES = 4;
     private static final int ERROR_HEADER = 0xFF;
     private static final int PREFIX_BYTES = 3;
 
@@ -25,6 +26,14 @@ enum RouterError {
         this.code = code;
         this.sqlState = sqlState;
         this.message = message;
+    }
+
+    /** Returns whether {@code packet}, which may come from a node, is an error with this code. */
+    boolean matchesPacket(ByteBuf packet) {
+        int payloadIndex = packet.readerIndex() + PACKET_HEADER_BYTES;
+        return packet.readableBytes() >= PACKET_HEADER_BYTES + PREFIX_BYTES
+                && packet.getUnsignedByte(payloadIndex) == ERROR_HEADER
+                && packet.getUnsignedShortLE(payloadIndex + 1) == code;
     }
 
     /** Encodes the response to a request or, without {@code isResponse}, what replaces the greeting. */

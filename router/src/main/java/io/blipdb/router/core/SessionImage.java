@@ -59,6 +59,11 @@ final class SessionImage {
         return (flags & Progress.MOVABLE) != 0 && !isStateDiscarded && !isRecordDiscarded;
     }
 
+    /** Returns whether a resumption would continue the session with its transaction aborted. */
+    boolean isResumableAfterLoss() {
+        return (flags & Progress.RESUMABLE_AFTER_LOSS) != 0 && !isStateDiscarded;
+    }
+
     /** Returns whether a move would have to replay requests. */
     boolean hasRecord() {
         return !record.isEmpty();

@@ -29,6 +29,12 @@ public record Progress(int flags, List<StateEntry> changes, byte[] status, byte[
     /** Only in a {@link CommitOutcome}: the request goes on after the commit, from where {@code status} says. */
     public static final int CONTINUES = 1 << 5;
 
+    /**
+     * Instead of {@link #MOVABLE}: the open transaction cannot be replayed, and {@code status} has it aborted. The session
+     * is resumed only if its stream is lost. Release 0.2.0 ignores this flag.
+     */
+    public static final int RESUMABLE_AFTER_LOSS = 1 << 6;
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }

@@ -164,7 +164,7 @@ public final class ExpressionBinder {
     }
 
     private Call createCall(String name, List<Expression> arguments) {
-        return new Call(Ascii.toLowerCase(name), arguments, collation, context.hasSession());
+        return new Call(Ascii.toLowerCase(name), arguments, collation, context.hasSession(), scope.findDefiner());
     }
 
     private static Expression bindUnary(UnaryOperator operator, Expression operand) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import org.jspecify.annotations.Nullable;
@@ -16,4 +17,9 @@ public interface Scope {
      */
     @Nullable
     Expression bindSpecial(ExpressionNode node);
+
+    /** Returns the account that the current expressions run as, or null if that is the session's. */
+    default @Nullable AccountName findDefiner() {
+        return null;
+    }
 }

@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl;
 
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -36,19 +35,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
 final class AlterTableStatement {
     private AlterTableStatement() {}
 
     static void alterTable(SchemaStatement.AlterTable statement, DefinitionContext context) {
-        QualifiedName name = context.authorizeTable(statement.name(), statement.isIndexStatement() ? Privilege.INDEX : Privilege.ALTER);
+        QualifiedName name = context.authorizeTable(
+                statement.name(), statement.isIndexStatement() ? Privilege.INDEX : Privilege.ALTER);
         Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
-            SchemaChange change =
-                    createChange(new SchemaStatement.AlterTable(statement.name(), actions, statement.isIndexStatement()), table, editor, context);
+            SchemaChange change = createChange(
+                    new SchemaStatement.AlterTable(statement.name(), actions, statement.isIndexStatement()),
+                    table,
+                    editor,
+                    context);
             boolean visitsRows = SchemaChanges.startChange(editor, table, change);
             checkAlgorithm(statement, table, change.target(), visitsRows);
             return visitsRows ? Optional.of(change) : Optional.empty();

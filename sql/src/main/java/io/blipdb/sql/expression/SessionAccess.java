@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.TypedValue;
@@ -59,5 +60,6 @@ public interface SessionAccess {
     @Nullable
     Long findNamedLockOwner(String name);
 
-    SequenceAccess getSequence(TableName name);
+    /** Accesses the sequence with the privileges of {@code definer}, or with null those of the session. */
+    SequenceAccess getSequence(TableName name, @Nullable AccountName definer);
 }

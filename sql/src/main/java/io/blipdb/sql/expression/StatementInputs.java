@@ -32,7 +32,7 @@ public final class StatementInputs {
         SEQUENCE_VALUE,
         /** The result of GET_LOCK. Nodes know it from cluster version 4. */
         NAMED_LOCK,
-        /** The connection id of the holder of a named lock, or 0. Nodes know it from cluster version 4. */
+        /** The connection id of another session that holds a named lock. Nodes know it from cluster version 4. */
         NAMED_LOCK_OWNER
     }
 
@@ -53,6 +53,7 @@ public final class StatementInputs {
     public record Input(Source source, Object value) {}
 
     private final Map<Source, Queue<Object>> originalValues = new HashMap<>(0);
+    private final Map<Source, Long> firstValues = new HashMap<>(0);
     private final List<Input> inputs = new ArrayList<>(0);
     private final long maxSizeBytes;
     private long sizeBytes;
@@ -78,6 +79,21 @@ public final class StatementInputs {
         if (sizeBytes <= maxSizeBytes) {
             sizeBytes += INPUT_OVERHEAD_BYTES + Values.estimateSizeBytes(value);
             inputs.add(new Input(source, value));
+        }
+        return value;
+    }
+
+    /** Like {@link #getValue}, but all calls with one {@code source} share its first value, which is recorded once. */
+    public long getFirstValue(Source source, long generatedValue) {
+        if (maxSizeBytes == 0) {
+            return generatedValue;
+        }
+        Long value = firstValues.get(source);
+        if (value == null) {
+            value = getValue(source, Long.class, () -> generatedValue);
+            if (sizeBytes <= maxSizeBytes) {
+                firstValues.put(source, value);
+            }
         }
         return value;
     }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.function;
 
 import com.google.common.base.Ascii;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
@@ -25,9 +26,19 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A function call that is being bound: its lower-case name and its bound arguments. */
-public record Call(String name, List<Expression> arguments, Collation connectionCollation, boolean hasSession) {
+/**
+ * A function call that is being bound: its lower-case name and its bound arguments.
+ *
+ * @param definer the account whose privileges the call has, or null for the session's
+ */
+public record Call(
+        String name,
+        List<Expression> arguments,
+        Collation connectionCollation,
+        boolean hasSession,
+        @Nullable AccountName definer) {
     /** The longest string that a function builds, which is the default of {@code max_allowed_packet}. */
     private static final int MAX_RESULT_LENGTH = 64 << 20;
 
@@ -65,7 +76,11 @@ public record Call(String name, List<Expression> arguments, Collation connection
         }
         Expression constant = new Constant(value, Values.inferType(value, connectionCollation));
         return new Call(
-                name, Stream.concat(arguments.stream(), Stream.of(constant)).toList(), connectionCollation, hasSession);
+                name,
+                Stream.concat(arguments.stream(), Stream.of(constant)).toList(),
+                connectionCollation,
+                hasSession,
+                definer);
     }
 
     /** Reads the session variable {@code variableName}, or {@code defaultValue} if no session evaluates the call. */

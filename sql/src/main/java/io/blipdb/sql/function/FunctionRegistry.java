@@ -68,6 +68,6 @@ public final class FunctionRegistry {
                                 .withInheritedNullability()
                                 .build(List.of(argument), argument::evaluate))
                 .toList();
-        return new Call(call.name(), arguments, call.connectionCollation(), call.hasSession());
+        return new Call(call.name(), arguments, call.connectionCollation(), call.hasSession(), call.definer());
     }
 }

@@ -143,7 +143,7 @@ public final class SessionFunctions {
     private static Operand<SequenceAccess> asSequence(Call call) {
         return call.asText(0)
                 .combineWith(call.asText(1), (database, name) -> new TableName(Strings.emptyToNull(database), name))
-                .map((name, context) -> context.getSession().getSequence(name));
+                .map((name, context) -> context.getSession().getSequence(name, call.definer()));
     }
 
     private static void defineProperty(FunctionRegistry registry, String names, SqlType type, Evaluator reader) {

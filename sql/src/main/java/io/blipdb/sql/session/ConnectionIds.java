@@ -1,13 +1,13 @@
 package io.blipdb.sql.session;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Allocates connection ids that are unique in the cluster, without waiting for any other node. An id is the member id

@@ -39,6 +39,7 @@ final class PreparedStatements {
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicLong openTextLength = new AtomicLong();
     private final SessionMemory memory = new SessionMemory();
+    private final SessionMemory overflowMemory = SessionMemory.createOverflow();
     private final Runnable changeListener;
 
     /** {@code changeListener} runs whenever the named statements change. */
@@ -52,7 +53,7 @@ final class PreparedStatements {
 
     CompletableFuture<PreparedStatement> prepareStatement(String sql, SessionState state) {
         long maxCount = state.getVariables().getInteger(SystemVariable.MAX_PREPARED_STMT_COUNT);
-        if (!hasCapacityFor(sql)) {
+        if (!hasCapacityFor(sql, memory)) {
             return CompletableFuture.failedFuture(createCapacityError());
         }
         if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
@@ -66,8 +67,8 @@ final class PreparedStatements {
                     PlanRequest request =
                             new PlanRequest(catalog, state, accountLookup.apply(catalog), canBlock, System.nanoTime());
                     PreparedStatement statement = new PreparedStatement(
-                            sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql));
-                    addOpenStatements(1, sql);
+                            sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql, memory));
+                    addOpenStatements(1, sql, memory);
                     return statement;
                 })
                 .start();
@@ -75,10 +76,11 @@ final class PreparedStatements {
 
     /** The client holds the statement already, so the node's {@code max_prepared_stmt_count} does not apply. */
     PreparedStatement restoreStatement(PreparedStatement.Definition definition) {
-        if (!hasCapacityFor(definition.sql())) {
+        SessionMemory chargedMemory = hasCapacityFor(definition.sql(), memory) ? memory : overflowMemory;
+        if (!hasCapacityFor(definition.sql(), chargedMemory)) {
             throw createCapacityError();
         }
-        return openStatement(definition);
+        return openStatement(definition, chargedMemory);
     }
 
     long getNamedTextLength() {
@@ -95,7 +97,7 @@ final class PreparedStatements {
 
     void restoreNamedStatements(Map<String, PreparedStatement.Definition> definitions) {
         closeNamedStatements();
-        definitions.forEach((name, definition) -> addNamedStatement(name, openStatement(definition)));
+        definitions.forEach((name, definition) -> addNamedStatement(name, openStatement(definition, memory)));
     }
 
     void addNamedStatement(String name, PreparedStatement statement) {
@@ -128,17 +130,18 @@ final class PreparedStatements {
         changeListener.run();
     }
 
-    private PreparedStatement openStatement(PreparedStatement.Definition definition) {
+    private PreparedStatement openStatement(PreparedStatement.Definition definition, SessionMemory chargedMemory) {
         String sql = definition.sql();
-        PreparedStatement statement = new PreparedStatement(definition, () -> addOpenStatements(-1, sql));
-        addOpenStatements(1, sql);
+        PreparedStatement statement =
+                new PreparedStatement(definition, () -> addOpenStatements(-1, sql, chargedMemory));
+        addOpenStatements(1, sql, chargedMemory);
         return statement;
     }
 
-    private synchronized boolean hasCapacityFor(String sql) {
+    private synchronized boolean hasCapacityFor(String sql, SessionMemory chargedMemory) {
         return openCount.get() < MAX_SESSION_STATEMENT_COUNT
                 && openTextLength.get() + sql.length() <= MAX_SESSION_TEXT_LENGTH
-                && memory.canHold(estimateSizeBytes(sql));
+                && chargedMemory.canHold(estimateSizeBytes(sql));
     }
 
     private static SqlException createCapacityError() {
@@ -155,8 +158,8 @@ final class PreparedStatements {
         return STATEMENT_OVERHEAD_BYTES + (long) BYTES_PER_CHARACTER * sql.length();
     }
 
-    private synchronized void addOpenStatements(int count, String sql) {
-        memory.addUsage(count * estimateSizeBytes(sql));
+    private synchronized void addOpenStatements(int count, String sql, SessionMemory chargedMemory) {
+        chargedMemory.addUsage(count * estimateSizeBytes(sql));
         engine.getCounter(StatusCounter.PREPARED_STATEMENTS).add(count);
         openCount.addAndGet(count);
         openTextLength.addAndGet((long) count * sql.length());

@@ -8,8 +8,13 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountIdentity;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Accounts;
+import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -35,8 +40,10 @@ final class SequenceOperations implements SequenceAccess {
     private final Session session;
     private final ExecutionContext context;
     private final QualifiedName name;
+    private final @Nullable AccountName definer;
 
-    SequenceOperations(Session session, ExecutionContext context, TableName tableName) {
+    SequenceOperations(Session session, ExecutionContext context, TableName tableName, @Nullable AccountName definer) {
+        this.definer = definer;
         this.session = session;
         this.context = context;
         name = new NameResolver(session.getState().getDatabase()).resolveTable(tableName);
@@ -89,9 +96,9 @@ final class SequenceOperations implements SequenceAccess {
 
     private int findSequenceId(Privilege privilege) {
         context.confirmLogin();
-        checkPrivilege(context.getAccount(), privilege);
         LocalCatalog catalogs = session.getEngine().getLocalCatalog();
         Catalog catalog = catalogs.getLatest(true);
+        checkPrivilege(catalog, privilege);
         // Another node may have created the sequence a moment ago.
         return getSequence(
                         catalog.findTable(name) != null
@@ -101,8 +108,17 @@ final class SequenceOperations implements SequenceAccess {
                 .keyspaceId();
     }
 
-    private void checkPrivilege(Account account, Privilege privilege) {
+    private void checkPrivilege(Catalog catalog, Privilege privilege) {
+        Account account = definer == null ? session.getAccount(catalog) : getDefiner(definer, catalog.getAccounts());
         AccessControl.checkPrivilege(account, RequiredPrivilege.ofTable(privilege, name.database(), name.name()));
+    }
+
+    /** A dropped definer has no privileges. */
+    private static Account getDefiner(AccountName definerName, Accounts accounts) {
+        Account account = accounts.findAccount(definerName);
+        return account == null
+                ? new Account(new AccountIdentity(definerName, Account.NO_ID), Credential.NO_PASSWORD, true)
+                : accounts.activateRoles(account, RoleGrant::activeByDefault);
     }
 
     private Table getSequence(Catalog catalog) {
@@ -131,7 +147,7 @@ final class SequenceOperations implements SequenceAccess {
     private @Nullable SequenceState tryUpdateState(UnaryOperator<SequenceState> change, Transaction transaction) {
         Catalog catalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
         // Unlike the local catalog, that of a new snapshot has every acknowledged REVOKE.
-        checkPrivilege(session.getAccount(catalog), Privilege.INSERT);
+        checkPrivilege(catalog, Privilege.INSERT);
         Table table = getSequence(catalog);
         if (!context.admitDefinition(transaction, catalog, Set.of(name))) {
             return null;

@@ -12,6 +12,8 @@ import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.type.codec.ByteWriter;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
@@ -33,6 +35,8 @@ public final class SessionMigration {
     private volatile int moveCount;
     private volatile boolean isRouted;
     private volatile boolean isCopy;
+    private long channelId;
+    private int streamId;
     private boolean isMoving;
     private boolean expectsRowLocks;
     private boolean hasResponded;
@@ -44,6 +48,9 @@ public final class SessionMigration {
     private long checkedSettingsVersion = -1;
 
     private boolean hasMovableSettings;
+
+    /** The named locks that the session held at the current statement of a move's replay. */
+    private Set<String> replayedLockNames = Set.of();
 
     SessionMigration(Session session) {
         this.session = session;
@@ -57,8 +64,19 @@ public final class SessionMigration {
         isRouted = true;
     }
 
+    /** Names the stream on which the router has attached the session. It must precede the login or import. */
+    public void setStream(long channelId, int streamId) {
+        this.channelId = channelId;
+        this.streamId = streamId;
+    }
+
     /** Returns whether the settings, the status and a replay can recreate this session on another node. */
     public boolean isMovable() {
+        return recorder.isReplayable() && isResumable();
+    }
+
+    /** Returns whether the settings and the status can recreate this session, apart from its open transaction. */
+    public boolean isResumable() {
         if (checkedSettingsVersion != session.getSettingsVersion()) {
             checkedSettingsVersion = session.getSettingsVersion();
             hasMovableSettings =
@@ -67,9 +85,7 @@ public final class SessionMigration {
                             && !session.getTableLocks().hasGlobalReadLock()
                             && session.estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES;
         }
-        return hasMovableSettings
-                && recorder.isReplayable()
-                && session.getLogins().isConfirmed();
+        return hasMovableSettings && session.getLogins().isConfirmed();
     }
 
     /** Encodes the current {@link SessionSettings}. They name the account, so they must be signed on their way. */
@@ -80,6 +96,14 @@ public final class SessionMigration {
     /** Appends the current {@link SessionStatus} to {@code output}. */
     public void exportStatus(ByteWriter output) {
         session.getState().copyStatus().writeTo(output);
+    }
+
+    /** Like {@link #exportStatus}, but a node that imports the status has the open transaction aborted. */
+    public void exportAbortedStatus(ByteWriter output) {
+        session.getState()
+                .copyStatus()
+                .withAbortedTransaction(session.getState().getTransaction().getCharacteristics())
+                .writeTo(output);
     }
 
     /**
@@ -110,6 +134,11 @@ public final class SessionMigration {
     public void closeForMove() {
         isMoving = true;
         keepRowLocks();
+        closeForResumption();
+    }
+
+    /** Closes a session that may continue on another node without its transaction, and keeps only its named locks. */
+    public void closeForResumption() {
         userLocks.prepareMove();
         engine.getSessions().reserveId(session.getId());
         session.close();
@@ -185,6 +214,7 @@ public final class SessionMigration {
     public void recordResponse(BooleanSupplier isFenced) {
         if (!hasResponded) {
             hasResponded = true;
+            replayedLockNames = Set.of();
             prepareTransaction(session.getState().getTransaction());
         }
         hasReportedRowLocks = session.getState().getTransaction().holdsRowLocks()
@@ -230,6 +260,23 @@ public final class SessionMigration {
         return isCopy;
     }
 
+    /** The thread that executes the current statement calls it after GET_LOCK has returned 1. */
+    void noteLockAcquisition(String name) {
+        if (requestReplay != null) {
+            replayedLockNames.add(name);
+        }
+    }
+
+    /** Returns whether the current statement is replayed for a move, and preceded the acquisition of a held lock. */
+    boolean isLockAcquiredLater(String name) {
+        return requestReplay != null && !replayedLockNames.contains(name);
+    }
+
+    /** Returns whether the session's next node would require the row locks of the open transaction. */
+    boolean hasReportedRowLocks() {
+        return hasReportedRowLocks && session.getState().getTransaction().holdsRowLocks();
+    }
+
     int getMoveCount() {
         return moveCount;
     }
@@ -246,6 +293,7 @@ public final class SessionMigration {
     void prepareTransaction(SessionTransaction transaction) {
         if (isRouted) {
             transaction.setMoveCount(moveCount);
+            transaction.setStream(channelId, streamId);
             transaction.setCopy(isCopy);
             transaction.setAdoptsLocks(moveCount > 0 && !isCopy && !hasResponded);
         }
@@ -309,6 +357,7 @@ public final class SessionMigration {
                         .thenCompose(lockTakeover),
                 settings -> {
                     session.acceptSettings(settings);
+                    replayedLockNames = new HashSet<>(settings.namedLocks().keySet());
                     resultHandler.run();
                 },
                 errorHandler);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.hash.Hashing;
 import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
@@ -138,6 +139,9 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
                     return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly) ? 1L : 0L;
                 });
         session.getRecorder().noteNamedLock();
+        if (result == 1) {
+            session.getMigration().noteLockAcquisition(name);
+        }
         return result == 1;
     }
 
@@ -155,20 +159,19 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         return session.getUserLocks().releaseAllLocks();
     }
 
-    /** A moved session holds all its locks throughout its replay, so only the record shows when it had acquired one. */
+    /** A moved session holds all its locks throughout its replay, where one that it acquired later has its recorded owner. */
     @Override
     public @Nullable Long findNamedLockOwner(String name) {
         control.requireWorkerThread();
         context.confirmLogin();
         long ownerId = requireNonNullElse(session.getUserLocks().findOwner(name), 0L);
-        if (context.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4) {
-            long currentOwnerId = ownerId;
-            long recordedOwnerId = context.getInputs()
-                    .getValue(
-                            createLockSource(StatementInputs.Kind.NAMED_LOCK_OWNER, name),
-                            Long.class,
-                            () -> currentOwnerId);
-            ownerId = currentOwnerId == session.getId() ? recordedOwnerId : currentOwnerId;
+        StatementInputs.Source source = createLockSource(StatementInputs.Kind.NAMED_LOCK_OWNER, name);
+        if (ownerId == session.getId()) {
+            if (session.getMigration().isLockAcquiredLater(name)) {
+                ownerId = context.getInputs().getFirstValue(source, 0);
+            }
+        } else if (ownerId != 0 && context.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4) {
+            var _ = context.getInputs().getFirstValue(source, ownerId);
         }
         return ownerId == 0 ? null : ownerId;
     }
@@ -179,8 +182,8 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
-    public SequenceAccess getSequence(TableName name) {
-        return new SequenceOperations(session, context, name);
+    public SequenceAccess getSequence(TableName name, @Nullable AccountName definer) {
+        return new SequenceOperations(session, context, name, definer);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.nio.file.Path;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -23,6 +22,7 @@ import io.blipdb.sql.session.plan.StatementPlanner;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -87,7 +87,8 @@ public final class SqlEngine implements AutoCloseable {
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger(), transactionManager::isPrimary);
         Path idPath = options.connectionIdFile();
-        connectionIdFile = idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
+        connectionIdFile =
+                idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
         catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
         workers = new WorkerPool(options.workerThreadCount());
         passwordCipher = options.passwordCipher();

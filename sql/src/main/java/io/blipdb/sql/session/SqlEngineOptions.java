@@ -1,9 +1,9 @@
 package io.blipdb.sql.session;
 
-import org.jspecify.annotations.Nullable;
 import io.blipdb.sql.follower.PasswordCipher;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link SqlEngine}.
@@ -30,7 +30,14 @@ public record SqlEngineOptions(
             int workerThreadCount,
             Duration slowQueryThreshold,
             Path spillDirectory) {
-        this(nodeName, rootPassword, workerThreadCount, slowQueryThreshold, spillDirectory, PasswordCipher.WITHOUT_KEY, null);
+        this(
+                nodeName,
+                rootPassword,
+                workerThreadCount,
+                slowQueryThreshold,
+                spillDirectory,
+                PasswordCipher.WITHOUT_KEY,
+                null);
     }
 
     @Override

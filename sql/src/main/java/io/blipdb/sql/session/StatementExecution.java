@@ -234,7 +234,7 @@ final class StatementExecution {
         try {
             phase = switch (phase) {
                 case PLAN -> plan();
-                case COMMIT_PREVIOUS -> commit(Phase.BEGIN);
+                case COMMIT_PREVIOUS -> isRollback() ? commitRollbackOutcome() : commit(Phase.BEGIN);
                 case BEGIN -> begin();
                 case EXECUTE -> execute();
                 case RESTART -> restart();
@@ -265,7 +265,30 @@ final class StatementExecution {
             timeout = client.getEventLoop()
                     .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
         }
-        return plan.commitsFirst() && transaction.isOpen() ? Phase.COMMIT_PREVIOUS : Phase.BEGIN;
+        return (plan.commitsFirst() && transaction.isOpen()) || needsRollbackOutcome()
+                ? Phase.COMMIT_PREVIOUS
+                : Phase.BEGIN;
+    }
+
+    /**
+     * Another node could repeat the statements before a ROLLBACK only with the row locks that it releases. So an empty
+     * writeset releases them, and its outcome lets the router continue the request at the ROLLBACK.
+     */
+    private boolean needsRollbackOutcome() {
+        return isRollback()
+                && request.getOffset() > 0
+                && session.getMigration().hasReportedRowLocks()
+                && session.getMigration().isResumable();
+    }
+
+    private boolean isRollback() {
+        return request.getPlan().syntax() instanceof SessionStatement.Rollback;
+    }
+
+    private Phase commitRollbackOutcome() {
+        isCommitting = true;
+        awaitedFuture = transaction.rollbackWithTag(attempt::preparePrecedingCommit);
+        return Phase.BEGIN;
     }
 
     private Phase begin() {
@@ -389,6 +412,15 @@ final class StatementExecution {
             failure = cause;
             confirmStatement();
             phase = Phase.AUTOCOMMIT;
+            return;
+        }
+        if (isCommitting
+                && isRollback()
+                && cause instanceof TransactionException refusal
+                && refusal.getReason() != TransactionException.Reason.OUTCOME_UNKNOWN
+                && refusal.getReason() != TransactionException.Reason.NOT_PRIMARY) {
+            // ROLLBACK succeeds without its outcome, for example after a loss of the locks.
+            phase = Phase.BEGIN;
             return;
         }
         if (isSpeculative && recoverSpeculation(cause)) {

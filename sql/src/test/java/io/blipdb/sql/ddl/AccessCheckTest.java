@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The expected values are those of MySQL 8.4. */
+/** The expected values are those of MySQL 8.4, which has no sequences. */
 class AccessCheckTest {
     @AutoClose
     private final TestDatabase database = new TestDatabase();
@@ -63,6 +63,27 @@ class AccessCheckTest {
             DO 0 | UPDATE test.seat a JOIN test.seat b USING (missing) SET a.id = 1 | 1142
             DO 0 | SELECT 1 FROM test.seat USE INDEX (missing) | 1142
             DO 0 | CREATE VIEW copy AS SELECT missing FROM test.seat | 1142
+            GRANT ALTER ON seat TO clerk | CREATE INDEX price ON test.seat (price) | 1142
+            GRANT ALTER ON seat TO clerk | DROP INDEX `PRIMARY` ON test.seat | 1142
+            GRANT ALTER ON seat TO clerk | ALTER TABLE test.seat ADD INDEX (price) | 0
+            GRANT INDEX ON seat TO clerk | ALTER TABLE test.seat ADD INDEX (price) | 1142
+            GRANT INDEX ON seat TO clerk | CREATE INDEX price ON test.seat (price); DROP INDEX price ON test.seat | 0
+            DO 0 | CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO basket | 0
+            DO 0 | CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO missing.cart | 1142
+            GRANT CREATE ON test.* TO clerk | CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO test.cart | 1142
+            GRANT INSERT ON test.* TO clerk | CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO test.cart | 1142
+            GRANT CREATE, INSERT ON test.* TO clerk | CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO test.cart | 0
+            GRANT CREATE, INSERT ON *.* TO clerk | CREATE TEMPORARY TABLE cart (id INT); ALTER TABLE cart RENAME TO missing.cart | 1049
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT NEXTVAL(test.serial), LASTVAL(test.serial), SETVAL(test.serial, 9) | SELECT * FROM v | 0
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT id, NEXTVAL(test.serial) n FROM seat | SELECT n FROM v WHERE id = 1 | 0
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT id, price, NEXTVAL(test.serial) n FROM seat | SELECT id, NEXTVAL(test.serial) FROM v | 1142
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT id, price FROM seat | SELECT id FROM v WHERE NEXTVAL(test.serial) > 0 | 1142
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT id, price FROM seat | UPDATE v SET price = NEXTVAL(test.serial) | 1142
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT id, price FROM seat | UPDATE v SET price = 1 WHERE NEXTVAL(test.serial) > 0 | 1142
+            CREATE SEQUENCE serial; CREATE VIEW own.v AS SELECT id, price FROM seat | INSERT v VALUES (NEXTVAL(test.serial), 1) | 1142
+            CREATE SEQUENCE serial; CREATE SQL SECURITY INVOKER VIEW own.v AS SELECT NEXTVAL(test.serial) | SELECT * FROM v | 1142
+            CREATE SEQUENCE serial; CREATE DEFINER = other VIEW own.v AS SELECT NEXTVAL(test.serial); GRANT INSERT ON serial TO clerk | SELECT * FROM v | 1142
+            CREATE SEQUENCE serial | CREATE VIEW v AS SELECT NEXTVAL(test.serial); SELECT * FROM v | 1142
             DO 0 | INSERT own.missing VALUES (1) | 1146
             GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | LOCK TABLES test.seat WRITE | 1290
             GRANT ALL ON test.* TO clerk; SET GLOBAL read_only = ON | LOCK TABLES test.free WRITE | 1290

@@ -1,15 +1,15 @@
 package io.blipdb.sql.session;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.LongStream;
-import java.util.List;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConnectionIdsTest {
     private static final int COUNTER_PERIOD = 1 << 25;

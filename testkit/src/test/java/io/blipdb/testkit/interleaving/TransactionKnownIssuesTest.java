@@ -129,21 +129,6 @@ class TransactionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "view_checks_invoker_for_sequence", message = "the read.*but was: 1142")
-    void definerViewUsesItsSequenceAsTheDefiner() {
-        cluster.executeScript(first, """
-                CREATE SEQUENCE serial;
-                CREATE VIEW next_serial AS SELECT NEXTVAL(shop.serial) AS id;
-                CREATE USER clerk;
-                GRANT SELECT ON next_serial TO clerk""");
-
-        assertThat(tryStatement(cluster.openConnection(1, "clerk"), "SELECT id FROM shop.next_serial")
-                        .errorNumber())
-                .as("the read")
-                .isZero();
-    }
-
-    @Test
     @ExpectedFailure(issue = "writer_reads_under_table_write_lock", message = "the read.*but was: 0")
     void plainReadOfAnOpenWriterWaitsForATableWriteLock() {
         cluster.executeScript(first, """

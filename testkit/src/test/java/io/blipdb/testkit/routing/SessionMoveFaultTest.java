@@ -2,8 +2,8 @@ package io.blipdb.testkit.routing;
 
 import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -171,17 +172,140 @@ class SessionMoveFaultTest {
         assertThat(update.isDone()).as("answered within 20 s").isTrue();
     }
 
+    /** The blip brings more sessions to one node than the 1,000 that it admits, and idle ones never leave. */
     @Test
-    @ExpectedFailure(issue = "transaction_pinned_after_external_effect", message = "the outcome of COMMIT")
-    void idleTransactionAfterAnExternalEffectOutlivesItsNode() {
-        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); SET GLOBAL long_query_time = 5");
-        SimulatedNode node = cluster.getNodes().getNode(findClientNodeId());
-        node.kill();
+    void loginsSucceedAfterABlipWhileTheClusterHasCapacity() {
+        for (int routerIndex = 0; routerIndex < 11; routerIndex++) {
+            var otherRouter = new ScriptedRouter("router" + routerIndex, cluster);
+            for (int index = 0; index < 100; index++) {
+                var _ = otherRouter.openClient();
+            }
+        }
+        List<Runnable> repairs = Stream.of(1, 2)
+                .map(nodeId ->
+                        ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses()))
+                .toList();
+        cluster.runFor(Duration.ofMillis(500));
+        repairs.forEach(Runnable::run);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThatCode(() -> Stream.generate(router::openClient).limit(50).toList())
+                .as("the logins after the blip")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void requestThatEndsATransactionSurvivesALateResponse() {
+        router.executeRequest(client, "BEGIN; UPDATE job SET status = 1 WHERE id = 1");
+
+        assertThat(router.sendWithLateResponse(
+                        client, findClientNodeId(), SimulatedClient.COM_QUERY, "SET @cart = 1; ROLLBACK"))
+                .isZero();
+        assertThat(router.executeRequest(client, "SELECT @cart; SELECT status FROM job FOR UPDATE NOWAIT"))
+                .containsExactly("1", "0");
+    }
+
+    @Test
+    void chainedRollbackKeepsTheIsolationLevelAfterALateResponse() {
+        router.executeRequest(client, """
+                SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; UPDATE job SET status = 1 WHERE id = 1""");
+
+        assertThat(router.sendWithLateResponse(
+                        client,
+                        findClientNodeId(),
+                        SimulatedClient.COM_QUERY,
+                        "INSERT INTO job VALUES (2, 0); ROLLBACK AND CHAIN; SELECT * FROM job"))
+                .isZero();
+        router.executeRequest(router.openClient(), "UPDATE test.job SET status = status + 7");
+        assertThat(router.executeRequest(client, "SELECT status FROM job")).containsExactly("7");
+    }
+
+    /** The long literal leaves the record 48 kB, so that a thousand recorded calls would overflow it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"job", "held", "foreign"})
+    void transactionWithManyLockTestsOutlivesItsNode(String name) {
+        router.executeRequest(client, "DO GET_LOCK('held', 0); BEGIN; INSERT INTO job VALUES (2, 0)");
+        router.executeRequest(client, "DO '" + "x".repeat(1_000_000) + "'");
+        int nodeId = findClientNodeId();
+        SimulatedClient other = openClientOnAnotherNode(nodeId);
+        router.executeRequest(other, "DO GET_LOCK('foreign', 0)");
+        router.executeRequest(client, """
+                WITH RECURSIVE item (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM item WHERE id < 1000)
+                SELECT SUM(IS_FREE_LOCK('%s')), SUM(IS_FREE_LOCK(CONCAT('item', id))) FROM item""".formatted(name));
+        cluster.getNodes().getNode(nodeId).kill();
+
+        assertThat(router.executeRequest(client, "COMMIT; SELECT COUNT(*) FROM job"))
+                .containsExactly("2");
+    }
+
+    @Test
+    void replayRepeatsTheEarlierHolderOfALockThatTheSessionTookLater() {
+        int nodeId = findClientNodeId();
+        SimulatedClient other = openClientOnAnotherNode(nodeId);
+        router.executeRequest(other, "DO GET_LOCK('job', 0)");
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); SELECT IS_USED_LOCK('job')");
+        router.executeRequest(other, "DO RELEASE_LOCK('job')");
+        router.executeRequest(client, "SELECT GET_LOCK('job', 0), IS_USED_LOCK('job')");
+        cluster.getNodes().getNode(nodeId).kill();
+
+        assertThat(router.executeRequest(client, "COMMIT; SELECT RELEASE_ALL_LOCKS()"))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; SET GLOBAL long_query_time = 5",
+                "SET autocommit = 0; UPDATE job SET status = 1; DO RELEASE_LOCK('other')",
+                "START TRANSACTION WITH CONSISTENT SNAPSHOT"
+            })
+    void sessionWhoseTransactionCannotBeReplayedOutlivesItsNode(String sql) {
+        router.executeRequest(client, "DO GET_LOCK('job', 0); " + sql);
+        router.executeRequest(client, "INSERT INTO job VALUES (2, 0); SET @cart = 7");
+        cluster.getNodes().getNode(findClientNodeId()).kill();
         cluster.runFor(BLIP_DURATION);
 
-        assertThat(router.tryRequest(client, "COMMIT").errorNumber())
-                .as("the outcome of COMMIT")
-                .isIn(0, 1213);
+        assertThat(router.tryRequest(client, "COMMIT").errorNumber()).isEqualTo(1213);
+        assertThat(router.executeRequest(client, "SELECT @cart; SELECT COUNT(*) FROM job; SELECT RELEASE_LOCK('job')"))
+                .containsExactly("7", "1", "1");
+    }
+
+    @Test
+    void transactionThatCannotBeReplayedCommitsAfterABlip() {
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); DO RELEASE_LOCK('job')");
+        router.pauseNode(findClientNodeId(), BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, "COMMIT; SELECT COUNT(*) FROM job"))
+                .containsExactly("2");
+    }
+
+    @Test
+    void commitOfATransactionThatCannotBeReplayedIsReportedAfterACrash() {
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); DO RELEASE_LOCK('job')");
+        int nodeId = findClientNodeId();
+        SimulatedClient reader = openClientOnAnotherNode(nodeId);
+        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+        CompletableFuture<Response> commit = ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "COMMIT");
+        cluster.runFor(BLIP_DURATION);
+        assertThat(router.executeRequest(reader, "SELECT COUNT(*) FROM test.job"))
+                .containsExactly("2");
+        cluster.getNodes().getNode(nodeId).kill();
+        cluster.runFor(BLIP_DURATION);
+        resume.run();
+
+        assertThat(router.awaitResponse(commit).errorNumber()).isZero();
+        assertThat(router.executeRequest(client, "SELECT COUNT(*) FROM job; COMMIT"))
+                .containsExactly("2");
+    }
+
+    private SimulatedClient openClientOnAnotherNode(int nodeId) {
+        while (true) {
+            SimulatedClient other = router.openClient();
+            if (!router.executeRequest(other, "SELECT @@wsrep_node_name").contains("node" + nodeId)) {
+                return other;
+            }
+            other.disconnect();
+        }
     }
 
     /** The router must have only one client. */

@@ -71,7 +71,7 @@ public final class AggregateFunctions {
     private static Call convertToTerm(Call call) {
         Expression term =
                 Coercions.materialize(Coercions.coerceFamily(call.get(0), Coercions.getNumericType(call.getType(0))));
-        return new Call(call.name(), List.of(term), call.connectionCollation(), call.hasSession());
+        return new Call(call.name(), List.of(term), call.connectionCollation(), call.hasSession(), call.definer());
     }
 
     /** MySQL removes duplicates with a tree, and applications rely on the resulting order. */

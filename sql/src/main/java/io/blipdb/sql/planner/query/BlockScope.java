@@ -91,8 +91,8 @@ class BlockScope implements Scope {
         return definingView != null;
     }
 
-    /** Returns the account that the current expressions run as, or null if that is the session's. */
-    private @Nullable AccountName findDefiner() {
+    @Override
+    public final @Nullable AccountName findDefiner() {
         return definingView == null || definingView.invokerSecurity()
                 ? environment.findDefiner()
                 : definingView.definer();

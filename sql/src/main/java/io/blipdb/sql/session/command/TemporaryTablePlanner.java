@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.command;
 
-import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -16,6 +15,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.RowSink;
 import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
@@ -46,8 +46,7 @@ public final class TemporaryTablePlanner {
             case SchemaStatement.DropTable drop
             when drop.temporary() || drop.names().stream().anyMatch(this::isTemporary) -> planDrop(drop);
             case SchemaStatement.TruncateTable(TableName name) when isTemporary(name) -> planTruncate(getTable(name));
-            case SchemaStatement.AlterTable alter
-            when isTemporary(alter.name()) -> planAlter(alter);
+            case SchemaStatement.AlterTable alter when isTemporary(alter.name()) -> planAlter(alter);
             default -> catalogService.plan(statement, planning);
         };
     }

@@ -34,8 +34,13 @@ final class TransactionCommands {
 
     static SessionCommand planRollback(Rollback rollback) {
         return SessionCommand.ofLocal(context -> {
-            context.getState().getTransaction().rollback();
-            completeTransaction(context, rollback.chain(), rollback.release());
+            SessionTransaction transaction = context.getState().getTransaction();
+            TransactionCharacteristics characteristics = transaction.getCharacteristics();
+            transaction.rollback();
+            if (rollback.chain()) {
+                transaction.begin(characteristics);
+            }
+            completeTransaction(context, false, rollback.release());
         });
     }
 

@@ -36,6 +36,22 @@ public record SessionStatus(
     private static final int ROW_LOCKS_FLAG = 4;
     private static final int DIAGNOSTIC_OVERHEAD_BYTES = 80;
 
+    /** Returns the status after {@link SessionTransaction#abort} of a transaction with {@code characteristics}. */
+    public SessionStatus withAbortedTransaction(TransactionCharacteristics characteristics) {
+        return new SessionStatus(
+                autocommit,
+                true,
+                false,
+                characteristics,
+                null,
+                characteristics,
+                lockOwnerId + 1,
+                rowCount,
+                foundRowCount,
+                lastInsertId,
+                diagnostics);
+    }
+
     public long estimateSizeBytes() {
         return diagnostics == null
                 ? 0

@@ -1,8 +1,10 @@
 package io.blipdb.sql.session.state;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
@@ -65,6 +67,8 @@ public final class SessionTransaction {
     private long lockOwnerId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
 
     private int moveCount = NEVER_MOVES;
+    private long channelId;
+    private int streamId;
     private boolean isTakeoverPending;
     private boolean isCopy;
     private boolean adoptsLocks;
@@ -113,6 +117,12 @@ public final class SessionTransaction {
     /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
     public void setMoveCount(int moveCount) {
         this.moveCount = moveCount;
+    }
+
+    /** Names the stream of a router whose fence ends the lock requests of later transactions. */
+    public void setStream(long channelId, int streamId) {
+        this.channelId = channelId;
+        this.streamId = streamId;
     }
 
     /** A copy runs beside the session that it may replace. It takes no update lock, which would take over that one's locks. */
@@ -241,6 +251,9 @@ public final class SessionTransaction {
             transaction = retry == null ? transactionManager.begin(characteristics.isolationLevel(), eventLoop) : retry;
             if (retry == null && moveCount != NEVER_MOVES && !isAutocommitted()) {
                 transaction.setLockOwner(lockOwnerId, moveCount);
+                if (transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
+                    transaction.setLockStream(channelId, streamId);
+                }
             }
             retry = null;
             if (isQuery && isAutocommitted()) {
@@ -294,6 +307,21 @@ public final class SessionTransaction {
             tag = CompletableFuture.failedFuture(failure);
         }
         return submitCommit(committing, replicated, tag);
+    }
+
+    /**
+     * Undoes the writes of a transaction that holds row locks, and commits only their release and the tag. The
+     * characteristics remain for the {@link #rollback} that must follow, which may chain a transaction.
+     */
+    public CompletableFuture<?> rollbackWithTag(
+            Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
+        TransactionCharacteristics ended = getCharacteristics();
+        getTransaction().rollbackTo(new Savepoint(0));
+        checkState(!getTransaction().hasWrites(), "The transaction has writes after a rollback to its start");
+        return commit(() -> {
+            nextCharacteristics = ended;
+            return tagSupplier.get();
+        });
     }
 
     /** {@code committing} is {@code replicated} with the temporary tables, which a later close must leave alone. */

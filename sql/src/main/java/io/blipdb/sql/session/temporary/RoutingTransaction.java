@@ -282,6 +282,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void setLockStream(long channelId, int streamId) {
+        replicated.setLockStream(channelId, streamId);
+    }
+
+    @Override
     public long getLockId() {
         return replicated.getLockId();
     }

@@ -11,7 +11,23 @@ public final class SessionMemory {
 
     private static final MemoryPool POOL = new MemoryPool(PROCESS_LIMIT_BYTES);
 
+    private static final MemoryPool OVERFLOW_POOL = new MemoryPool(PROCESS_LIMIT_BYTES);
+
+    private final MemoryPool pool;
     private long usedBytes;
+
+    public SessionMemory() {
+        this(POOL);
+    }
+
+    private SessionMemory(MemoryPool pool) {
+        this.pool = pool;
+    }
+
+    /** Returns a counter for state that has moved here and exceeds the shared limit. It has a second limit of that size. */
+    public static SessionMemory createOverflow() {
+        return new SessionMemory(OVERFLOW_POOL);
+    }
 
     public long getUsedBytes() {
         return usedBytes;
@@ -19,7 +35,7 @@ public final class SessionMemory {
 
     /** Records an allocation, or a release if {@code differenceBytes} is negative, unless it exceeds the limit. */
     public boolean tryAddUsage(long differenceBytes) {
-        boolean isAdded = POOL.tryResize(usedBytes, usedBytes + differenceBytes);
+        boolean isAdded = pool.tryResize(usedBytes, usedBytes + differenceBytes);
         usedBytes += isAdded ? differenceBytes : 0;
         return isAdded;
     }
@@ -36,7 +52,7 @@ public final class SessionMemory {
 
     /** Like {@link #tryAddUsage}, regardless of the limit. */
     public void addUsage(long differenceBytes) {
-        POOL.resize(usedBytes, usedBytes + differenceBytes);
+        pool.resize(usedBytes, usedBytes + differenceBytes);
         usedBytes += differenceBytes;
     }
 

@@ -10,7 +10,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.LocalRouters;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,8 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of routed sessions that need a node's own heap or its shutdown. */
-class RouterProcessKnownIssuesTest {
+/** Faults of routed sessions that need a node's own heap or its shutdown. */
+class RouterProcessFaultTest {
     private static final int UPLOAD_BYTES = 4 << 20;
     private static final int MAX_PAUSE_COUNT = 30;
 
@@ -44,7 +43,6 @@ class RouterProcessKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "move_closes_sessions_with_cached_statements", message = "the session.*Communications")
     void sessionOutlivesAPauseWhileTheOtherNodesHaveNoRoomForItsStatements() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 3);
                 LocalRouters routers = new LocalRouters(cluster, 1)) {
@@ -72,7 +70,6 @@ class RouterProcessKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "graceful_stop_closes_routed_upload", message = "the upload.*Communications")
     void gracefulStopWaitsForAnUpload() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1);
                 LocalRouters routers = new LocalRouters(cluster, 1)) {
