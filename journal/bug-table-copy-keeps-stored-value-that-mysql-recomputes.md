@@ -11,7 +11,9 @@ under `ALGORITHM=COPY`.
 ## Why it is open
 
 Computing them again is wrong for a followed source whose `SYSTEM` time zone is not UTC, where keeping them is right, and can orphan the children of a
-generated key. A fix must record in the pending change whether its time zone is known, and exempt the columns of foreign keys. It was not attempted.
+generated key. A fix must record in the pending change whether its time zone is known, and exempt the columns of foreign keys. That is not enough, though: MySQL also copies where
+BlipDB visits no row, as from `INT` to `BIGINT`, and MariaDB decides differently again. Refusing every such statement on a replicated table would break the usual case of
+one time zone. What remains to try is to compare each stored value with its expression in the statement's zone, and to refuse only on a difference.
 
 ## Tests
 

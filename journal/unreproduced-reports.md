@@ -39,5 +39,4 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
 - Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.
 - A backup of an abandoned history is not refused with the new archive if both histories have the same epoch at its seqno.
-- The expression of a followed stored column is trusted to compute alike on MariaDB.
 - `SHOW CREATE TABLE` in an old snapshot shows the old definition under a newer grant.

@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl;
 
 import io.blipdb.sql.binder.table.ExpressionRules;
+import io.blipdb.sql.binder.table.ReplicatedExpressions;
 import io.blipdb.sql.binder.table.ReplicatedValues;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
@@ -48,5 +49,6 @@ final class LoggedAlteration {
                 }
             }
         }
+        new ReplicatedExpressions(table, actions).checkExpressions(DefinitionContext.logsForMariaDb(editor));
     }
 }

@@ -5,6 +5,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
+import io.blipdb.sql.binder.table.ReplicatedExpressions;
 import io.blipdb.sql.binder.table.ReplicatedValues;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.binlog.QuerySettings;
@@ -62,6 +63,14 @@ final class DefinitionCheck {
             check.replicatedValues.checkMembers();
             if (check.hasRow(_ -> true)) {
                 actions.forEach(check::checkValues);
+                var expressions = new ReplicatedExpressions(
+                        table,
+                        actions.stream()
+                                .filter(action ->
+                                        !(action instanceof AlterAction.AddColumn add && check.isSkipped(add)))
+                                .toList());
+                expressions.checkExpressions(check.settings.isMariaDb());
+                expressions.checkSettings();
             }
         }
     }

@@ -49,7 +49,7 @@ public final class SessionDependencies {
                 || (operand.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL && dependsOnTimeZone(operand, table));
     }
 
-    private static @Nullable String findSetting(ExpressionNode node) {
+    static @Nullable String findSetting(ExpressionNode node) {
         if (!(node instanceof ExpressionNode.FunctionCall call)) {
             return node instanceof ExpressionNode.Extract extract && extract.unit() == IntervalUnit.WEEK
                     ? "default_week_format"
