@@ -6,7 +6,7 @@
 
 **Cause.** MariaDB gives a bare `NOW()` the precision of its column, and MySQL does not.
 
-**Fix.** With MariaDB on either side, `ReplicatedExpressions` refuses that default for a column with a fraction in a table with rows. `NOW(6)` is applied.
+**Fix.** With MariaDB on either side, `ReplicatedExpressions` refuses that default for a column with a fraction in a table with rows. `DEFAULT NOW(6)` is applied.
 
 **Tests.** `SourceDialectTest`: "NOW() in a column with a fraction". `ReplicaEqualityTest`.
 
