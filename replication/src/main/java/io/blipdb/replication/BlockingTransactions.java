@@ -42,12 +42,18 @@ public final class BlockingTransactions {
     /** Executes {@code body} as a transaction of one statement, and repeats it after a conflict. */
     public static <T extends @Nullable Object> T executeTransaction(
             TransactionManager manager, IsolationLevel isolationLevel, Function<Transaction, T> body) {
+        return executeStatements(manager, isolationLevel, transaction -> executeStatement(transaction, body));
+    }
+
+    /** Like {@link #executeTransaction}, for a {@code body} that calls {@link #executeStatement} itself. */
+    public static <T extends @Nullable Object> T executeStatements(
+            TransactionManager manager, IsolationLevel isolationLevel, Function<Transaction, T> body) {
         Transaction transaction = manager.begin(isolationLevel, Runnable::run);
         transaction.setStatementKind(StatementKind.AUTOCOMMIT);
         try {
             for (int attemptCount = 1; ; attemptCount++) {
                 try {
-                    T result = executeStatement(transaction, body);
+                    T result = body.apply(transaction);
                     transaction.setKeepsLocksAfterFailedCommit(true);
                     awaitCompletion(transaction.commit());
                     return result;

@@ -26,6 +26,15 @@ public final class Catalog {
         return schema.equals(temporarySchema) ? this : new Catalog(version, objects, schema);
     }
 
+    /** Returns this catalog as if the unpublished {@code table} were stored. It keeps the version, so it must not be cached. */
+    public Catalog withTable(Table table) {
+        CatalogObjects extended = new CatalogObjects(objects);
+        extended.setRecord(
+                table.getDescriptorKey(),
+                new CatalogObjects.StoredObject(CatalogCodec.encodeRecord(table.getDefinition()), table));
+        return new Catalog(version, extended, temporarySchema);
+    }
+
     public @Nullable Table findTemporaryTable(QualifiedName name) {
         return temporarySchema.findTable(name);
     }

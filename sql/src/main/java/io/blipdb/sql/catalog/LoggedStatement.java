@@ -1,12 +1,14 @@
 package io.blipdb.sql.catalog;
 
 import io.blipdb.sql.type.Collation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A schema statement for the binary log, with the session settings that a replica needs to repeat it.
  *
  * @param text in UTF-8, except within binary literals
  * @param database the default database, or empty
+ * @param hasRows true if the rows that its commit writes do not follow from the text, and so are logged after it
  */
 public record LoggedStatement(
         byte[] text,
@@ -16,4 +18,18 @@ public record LoggedStatement(
         String timeZoneId,
         long epochMicros,
         Collation connectionCollation,
-        Collation serverCollation) {}
+        Collation serverCollation,
+        @Nullable Boolean hasRows) {
+    public LoggedStatement withRows() {
+        return new LoggedStatement(
+                text,
+                database,
+                sqlMode,
+                checksForeignKeys,
+                timeZoneId,
+                epochMicros,
+                connectionCollation,
+                serverCollation,
+                true);
+    }
+}

@@ -109,16 +109,8 @@ final class OpenLog implements Closeable {
         if (failure != null) {
             return;
         }
-        long number = end.transactionNumber() + 1;
         try {
-            if (writeEvents(writes, number)) {
-                end = new LogPosition(end.fileNumber(), buffer.getPosition(), number);
-                if (end.offset() >= maxFileBytes) {
-                    rotateFile();
-                }
-                history.addPosition(writes.getSeqno(), end);
-                drainFullBuffer();
-            }
+            writeEvents(writes);
         } catch (TransactionEncoder.StoreReadException localFailure) {
             throw localFailure;
         } catch (RuntimeException unencodable) {
@@ -149,7 +141,7 @@ final class OpenLog implements Closeable {
     }
 
     /** The rows that a change of the catalog writes, such as that of a new sequence, follow from its statement. */
-    private boolean writeEvents(CommittedWrites writes, long number) {
+    private void writeEvents(CommittedWrites writes) {
         boolean changesCatalog = false;
         byte[] statement = null;
         for (int index = 0; index < writes.getCount(); index++) {
@@ -167,15 +159,28 @@ final class OpenLog implements Closeable {
         if (changesCatalog) {
             maxFileBytes = getSettings().getMaxFileBytes();
         }
-        if (statement == null) {
-            return new TransactionEncoder(writes, schema, buffer, events, number, this::drainFullBuffer)
-                    .writeTransaction();
+        if (statement != null) {
+            LoggedStatement logged = CatalogCodec.decodeRecord(statement, LoggedStatement.class);
+            events.writeStatement(
+                    end.transactionNumber() + 1, logged, getSettings().getDialect());
+            endTransaction(writes.getSeqno());
+            if (!Boolean.TRUE.equals(logged.hasRows())) {
+                return;
+            }
         }
-        events.writeStatement(
-                number,
-                CatalogCodec.decodeRecord(statement, LoggedStatement.class),
-                getSettings().getDialect());
-        return true;
+        if (new TransactionEncoder(writes, schema, buffer, events, end.transactionNumber() + 1, this::drainFullBuffer)
+                .writeTransaction()) {
+            endTransaction(writes.getSeqno());
+        }
+    }
+
+    private void endTransaction(long seqno) {
+        end = new LogPosition(end.fileNumber(), buffer.getPosition(), end.transactionNumber() + 1);
+        if (end.offset() >= maxFileBytes) {
+            rotateFile();
+        }
+        history.addPosition(seqno, end);
+        drainFullBuffer();
     }
 
     private void applyClock(byte[] key, byte @Nullable [] value) {

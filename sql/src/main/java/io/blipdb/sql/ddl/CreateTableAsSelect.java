@@ -2,22 +2,27 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.type.CollationVersion;
 import java.util.List;
+import java.util.Optional;
 
-/**
- * CREATE TABLE ... AS SELECT: creates the table, inserts in a second transaction, and drops the table if that fails.
- */
+/** CREATE TABLE ... AS SELECT. It allocates the table's ids, and then commits the rows and the definition together. */
 final class CreateTableAsSelect {
 
     private final SchemaStatement.CreateTable statement;
@@ -41,6 +46,65 @@ final class CreateTableAsSelect {
 
     void execute(DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE, Privilege.INSERT);
+        if (context.transactions().manager().getClusterVersion() < VersionRange.VERSION_4) {
+            createThenFill(name, context);
+            return;
+        }
+        TableStatements.authorizeReplacement(name, statement.ifExists(), context);
+        Optional<Long> rowCount = context.retryAfterPendingChanges(
+                () -> prepareTable(name, context).map(table -> fillAndPublish(table, context)));
+        rowCount.ifPresentOrElse(
+                context::setAffectedRowCount,
+                () -> TableStatements.reportExistingTable(name, statement.ifExists(), context));
+    }
+
+    /** Fails, or has to wait, before the query runs if the table could not be published now. */
+    private Optional<Table> prepareTable(QualifiedName name, DefinitionContext context) {
+        return context.transactions()
+                .prepareEdit(
+                        editor -> context.applyEdit(
+                                editor,
+                                _ -> TableStatements.addTable(
+                                        editor,
+                                        name,
+                                        statement.ifExists(),
+                                        context,
+                                        _ -> TableStatements.buildTable(
+                                                statement, selection.columns(), editor, context))),
+                        (editor, prepared) -> prepared.ifPresent(
+                                table -> TableStatements.initializeCounter(editor, table, statement.options())));
+    }
+
+    private long fillAndPublish(Table table, DefinitionContext context) {
+        return context.transactions()
+                .executeWriteAndEdit(
+                        transaction -> {
+                            // A change of a parent fences only the children that are published.
+                            table.getForeignKeys()
+                                    .forEach(key ->
+                                            transaction.requireUnchanged(CatalogKeys.encodeTableKey(key.parentName())));
+                            return context.session().fillTable(transaction, table, selection.createInsert(statement));
+                        },
+                        editor -> context.applyEdit(editor, _ -> publishTable(table, editor, context)));
+    }
+
+    /** Starts over if the name has been taken, or the collation version that the foreign keys need has changed. */
+    private Table publishTable(Table table, CatalogEditor editor, DefinitionContext context) {
+        Table atVersion2 =
+                new Table(table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, table.getIndexes()));
+        Table published = TableStatements.addTable(
+                        editor, table.getQualifiedName(), statement.ifExists(), context, _ -> atVersion2)
+                .filter(added -> added.getDefinition().collationVersion()
+                        == table.getDefinition().collationVersion())
+                .orElseThrow(PendingChangeException::new);
+        TableStatements.logDefinition(editor, published, statement.ifExists(), context);
+        LoggedStatement logged = editor.findLoggedStatement();
+        editor.setLoggedStatement(logged == null ? null : logged.withRows());
+        return published;
+    }
+
+    /** The binary log of a member of an earlier release would omit the rows of a commit that has a definition. */
+    private void createThenFill(QualifiedName name, DefinitionContext context) {
 
         if (!TableStatements.createTableWithColumns(statement, selection.columns(), context)) {
             return;

@@ -130,22 +130,30 @@ record DefinitionContext(
      * Executes and commits {@code body}, after any pending change or lock of the tables that it affects. It may run repeatedly.
      */
     <T> T computeEdit(Function<CatalogEditor, T> body) {
+        return retryAfterPendingChanges(() -> transactions.executeEdit(editor -> applyEdit(editor, body)));
+    }
+
+    /** Repeats {@code attempt} while it throws {@link PendingChangeException}. */
+    <T> T retryAfterPendingChanges(Supplier<T> attempt) {
         while (true) {
             try {
-                return transactions.executeEdit(editor -> {
-                    checkAccountExists(editor);
-                    logText(editor, session::getStatementText, getVariableText("sql_mode"));
-                    T result = body.apply(editor);
-                    if (!session.admitDefinition(
-                            editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
-                        throw new PendingChangeException();
-                    }
-                    return result;
-                });
+                return attempt.get();
             } catch (PendingChangeException _) {
                 sleep(PENDING_CHANGE_POLL_INTERVAL);
             }
         }
+    }
+
+    /** Applies {@code body} on behalf of the session, or throws {@link PendingChangeException} if it has to wait. */
+    <T> T applyEdit(CatalogEditor editor, Function<CatalogEditor, T> body) {
+        checkAccountExists(editor);
+        logText(editor, session::getStatementText, getVariableText("sql_mode"));
+        T result = body.apply(editor);
+        if (!session.admitDefinition(
+                editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
+            throw new PendingChangeException();
+        }
+        return result;
     }
 
     /** Makes the result of {@code text}, which is written for the default syntax, what the binary log gets for {@code editor}. */
@@ -173,7 +181,8 @@ record DefinitionContext(
                     session.getTimeZone().getId(),
                     Temporals.toMicros(session.getStatementTime()),
                     Collation.forName(getVariableText("collation_connection")),
-                    getServerCollation()));
+                    getServerCollation(),
+                    null));
         }
     }
 

@@ -23,6 +23,7 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,17 +41,25 @@ final class TableStatements {
             SchemaStatement.CreateTable statement, List<Column> selectedColumns, DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
         return storeNewTable(name, statement.ifExists(), context, editor -> {
-            TableDraft draft = new TableDraft(
-                    name,
-                    editor.getOriginalCatalog().getDatabase(name.database()).collation());
-            draft.addDefinition(statement, selectedColumns, context.session());
-            Table table = draft.build(null, editor::allocateId);
+            Table table = buildTable(statement, selectedColumns, editor, context);
             initializeCounter(editor, table, statement.options());
             if (statement.query() != null) {
                 logDefinition(editor, table, statement.ifExists(), context);
             }
             return table;
         });
+    }
+
+    static Table buildTable(
+            SchemaStatement.CreateTable statement,
+            List<Column> selectedColumns,
+            CatalogEditor editor,
+            DefinitionContext context) {
+        QualifiedName name = context.names().resolveTable(statement.name());
+        TableDraft draft = new TableDraft(
+                name, editor.getOriginalCatalog().getDatabase(name.database()).collation());
+        draft.addDefinition(statement, selectedColumns, context.session());
+        return draft.build(null, editor::allocateId);
     }
 
     static void createTableLike(
@@ -76,7 +85,7 @@ final class TableStatements {
     }
 
     /** A replica has no temporary tables, and gets the rows of a query as row events. */
-    private static void logDefinition(
+    static void logDefinition(
             CatalogEditor editor, Table table, ExistingTableAction ifExists, DefinitionContext context) {
         context.logStatement(
                 editor,
@@ -187,29 +196,46 @@ final class TableStatements {
             ExistingTableAction ifExists,
             DefinitionContext context,
             Function<CatalogEditor, Table> buildTable) {
+        authorizeReplacement(name, ifExists, context);
+        boolean created = context.computeEdit(editor -> addTable(editor, name, ifExists, context, buildTable))
+                .isPresent();
+        if (!created) {
+            reportExistingTable(name, ifExists, context);
+        }
+        return created;
+    }
+
+    static void authorizeReplacement(QualifiedName name, ExistingTableAction ifExists, DefinitionContext context) {
         if (ifExists == ExistingTableAction.REPLACE) {
             context.authorizeTable(new TableName(name.database(), name.name()), Privilege.DROP);
         }
-        boolean created = context.computeEdit(editor -> {
-            if (ifExists == ExistingTableAction.REPLACE && editor.findTable(name) != null) {
-                new TableEdits(editor).dropTables(List.of(name), context.hasForeignKeyChecks());
-            }
-            if (editor.containsName(name)) {
-                return false;
-            }
-            editor.checkAvailableName(name);
-            Table table = CollationVersions.assignVersion(
-                    buildTable.apply(editor),
-                    editor.getOriginalCatalog(),
-                    context.transactions().manager().hasReachedVersion3());
-            context.checkNewForeignKeys(editor, name, table.getForeignKeys());
-            new TableEdits(editor).createTable(table);
-            return true;
-        });
-        if (!created) {
-            context.reportCondition(ifExists == ExistingTableAction.KEEP, ErrorCode.TABLE_EXISTS_ERROR, name.name());
+    }
+
+    /** Returns the table as it is stored, or nothing if {@code name} is in use. */
+    static Optional<Table> addTable(
+            CatalogEditor editor,
+            QualifiedName name,
+            ExistingTableAction ifExists,
+            DefinitionContext context,
+            Function<CatalogEditor, Table> buildTable) {
+        if (ifExists == ExistingTableAction.REPLACE && editor.findTable(name) != null) {
+            new TableEdits(editor).dropTables(List.of(name), context.hasForeignKeyChecks());
         }
-        return created;
+        if (editor.containsName(name)) {
+            return Optional.empty();
+        }
+        editor.checkAvailableName(name);
+        Table table = CollationVersions.assignVersion(
+                buildTable.apply(editor),
+                editor.getOriginalCatalog(),
+                context.transactions().manager().hasReachedVersion3());
+        context.checkNewForeignKeys(editor, name, table.getForeignKeys());
+        new TableEdits(editor).createTable(table);
+        return Optional.of(table);
+    }
+
+    static void reportExistingTable(QualifiedName name, ExistingTableAction ifExists, DefinitionContext context) {
+        context.reportCondition(ifExists == ExistingTableAction.KEEP, ErrorCode.TABLE_EXISTS_ERROR, name.name());
     }
 
     /** Drops all or nothing; {@code dropExisting} returns the names that it dropped. */

@@ -92,4 +92,7 @@ public interface StatementContext extends EvaluationContext {
 
     /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */
     long executeNested(WriteStatement statement);
+
+    /** Like {@link #executeNested}, but inserts into the unpublished {@code newTable} within {@code editTransaction}. */
+    long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement);
 }

@@ -368,6 +368,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) {
+        return new NestedWrite(session, control, parameters).fillTable(editTransaction, newTable, statement);
+    }
+
+    @Override
     public void executeWrite(WriteStatement statement, ResultSink sink) {
         new NestedWrite(session, control, parameters)
                 .executeIn(state.getTransaction().getTransaction(), statement, sink);

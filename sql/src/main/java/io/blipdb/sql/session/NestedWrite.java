@@ -4,6 +4,7 @@ import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
@@ -34,9 +35,20 @@ final class NestedWrite implements ResultSink {
                 });
     }
 
+    /** Returns the number of rows that {@code statement} affects in {@code newTable}, which no catalog has yet. */
+    long fillTable(Transaction transaction, Table newTable, WriteStatement statement) {
+        Catalog catalog =
+                session.getEngine().getLocalCatalog().getAtSnapshot(transaction).withTable(newTable);
+        executeIn(session.getState().getTemporaryTables().attachTo(transaction), catalog, statement, this);
+        return rowCount;
+    }
+
     void executeIn(Transaction transaction, Statement statement, ResultSink sink) {
+        executeIn(transaction, session.getEngine().getLocalCatalog().getAtSnapshot(transaction), statement, sink);
+    }
+
+    private void executeIn(Transaction transaction, Catalog catalog, Statement statement, ResultSink sink) {
         SqlEngine engine = session.getEngine();
-        Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
         control.checkInterruption();
         PlanRequest request =
                 new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());

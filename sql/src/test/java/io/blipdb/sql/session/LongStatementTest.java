@@ -78,19 +78,6 @@ class LongStatementTest {
         assertThat(first.queryRow("SELECT COUNT(*) FROM copy")).isEqualTo("1000");
     }
 
-    @Test
-    void failedCopyKeepsTheRowsThatAnotherSessionCommitted() {
-        String connectionId = first.queryRow("SELECT CONNECTION_ID()");
-        CompletableFuture<TestResult> copy =
-                first.submit("CREATE TABLE copy AS SELECT id FROM seat WHERE SLEEP(60) = 0");
-        while (second.getErrorNumber("INSERT INTO copy VALUES (7)") != 0) {
-            assertThat(copy).isNotDone();
-        }
-        second.execute("KILL QUERY " + connectionId);
-        assertThat(TestConnection.getErrorNumber(copy)).isEqualTo(1317);
-        assertThat(second.query("SELECT id FROM copy")).containsExactly("7");
-    }
-
     private int executeDuringUpdates(String sql) {
         CompletableFuture<TestResult> statement = first.submit(sql);
         while (!statement.isDone()) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.VersionRange;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.testing.TestResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,20 @@ class UpgradeGuardTest {
         otherClient.close();
         engine.close();
         database.close();
+    }
+
+    @Test
+    void failedCopyKeepsTheRowsThatAnotherSessionCommitted() {
+        client.execute("CREATE TABLE seat SELECT 1 AS id");
+        String connectionId = client.queryRow("SELECT CONNECTION_ID()");
+        CompletableFuture<TestResult> copy =
+                client.submit("CREATE TABLE copy AS SELECT id FROM seat WHERE SLEEP(60) = 0");
+        while (otherClient.getErrorNumber("INSERT INTO copy VALUES (7)") != 0) {
+            assertThat(copy).isNotDone();
+        }
+        otherClient.execute("KILL QUERY " + connectionId);
+        assertThat(TestConnection.getErrorNumber(copy)).isEqualTo(1317);
+        assertThat(otherClient.query("SELECT id FROM copy")).containsExactly("7");
     }
 
     @Test

@@ -84,37 +84,6 @@ class TransactionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "create_table_select_is_not_atomic", message = "an empty table is visible")
-    void tableOfCreateTableSelectAppearsWithItsRows() {
-        cluster.executeScript(first, "BEGIN; SELECT * FROM seat FOR UPDATE");
-        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 1000");
-        CompletableFuture<Response> creation =
-                second.submitStatement("CREATE TABLE report SELECT * FROM seat FOR UPDATE");
-
-        boolean isVisible = false;
-        for (int attempt = 0; attempt < 10_000 && !isVisible && !creation.isDone(); attempt++) {
-            Response response = tryStatement(third, "SELECT * FROM report");
-            isVisible = response.errorNumber() == 0 && response.rows().isEmpty();
-        }
-        cluster.executeScript(first, "COMMIT");
-        cluster.awaitResult(creation);
-
-        assertThat(isVisible).as("an empty table is visible").isFalse();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "create_table_select_is_not_atomic", message = "the old table.*error 1146")
-    void failedReplacementKeepsTheOldTable() {
-        cluster.executeScript(first, "CREATE TABLE report SELECT id FROM seat");
-        assertThat(tryStatement(first, "CREATE OR REPLACE TABLE report (buyer INT PRIMARY KEY) SELECT buyer FROM seat")
-                        .errorNumber())
-                .isEqualTo(1062);
-
-        Response response = tryStatement(first, "SELECT id FROM report");
-        assertThat(response.rows()).as("the old table: %s", response).hasSize(3);
-    }
-
-    @Test
     @ExpectedFailure(issue = "replace_fails_on_pending_unique_key", message = "the replacement.*but was: 1062")
     void replaceSucceedsWhileAUniqueKeyIsAdded() {
         createBookings();

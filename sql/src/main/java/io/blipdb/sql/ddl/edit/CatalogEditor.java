@@ -230,12 +230,16 @@ public final class CatalogEditor {
     void writeChanges() {
         new TableChanges(this).writeTo(transaction, tablesWithEndedChange);
         if (transaction.hasWrites()) {
-            transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
+            writeNextId();
             if (loggedStatement != null && hasBinaryLog()) {
                 transaction.putUncertified(
                         CatalogKeys.encodeLoggedStatementKey(), CatalogCodec.encodeRecord(loggedStatement));
             }
         }
+    }
+
+    void writeNextId() {
+        transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
     }
 
     private void checkReadableByAllMembers(TableDefinition definition) {

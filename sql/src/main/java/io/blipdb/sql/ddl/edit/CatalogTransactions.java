@@ -1,8 +1,14 @@
 package io.blipdb.sql.ddl.edit;
 
+import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.HeapBudget;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCache;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Executes changes of the catalog. Thread-safe. */
@@ -16,14 +22,51 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      * @throws PendingChangeException if it affects a table that has a pending change
      */
     public <T> T executeEdit(Function<CatalogEditor, T> body) {
+        return manager.executeBlocking(transaction -> applyEdit(createEditor(transaction), body));
+    }
+
+    /**
+     * Checks {@code body} like {@link #executeEdit}, but commits only its allocation of ids, and the writes that {@code
+     * preparation} makes for its result.
+     */
+    public <T> T prepareEdit(Function<CatalogEditor, T> body, BiConsumer<CatalogEditor, T> preparation) {
         return manager.executeBlocking(transaction -> {
-            CatalogEditor editor =
-                    new CatalogEditor(transaction, cache.getCatalog(transaction), manager.hasReachedVersion3());
-            T result = body.apply(editor);
-            editor.writeChanges();
-            editor.checkGrowth(
-                    new HeapBudget(manager.getSmallestHeapBytes()).getCatalogBytes() / HEAP_BYTES_PER_CATALOG_BYTE);
+            CatalogEditor editor = createEditor(transaction);
+            Savepoint savepoint = transaction.createSavepoint();
+            T result = applyEdit(editor, body);
+            boolean changesCatalog = transaction.hasWrites();
+            transaction.rollbackTo(savepoint);
+            if (changesCatalog) {
+                editor.writeNextId();
+                preparation.accept(editor, result);
+            }
             return result;
         });
+    }
+
+    /**
+     * Commits {@code rowWriter} and {@code edit} as one transaction, and returns the result of the former. The edit is a
+     * later statement on a new snapshot, so a long write neither blocks other edits nor conflicts with them.
+     */
+    public <T> T executeWriteAndEdit(Function<Transaction, T> rowWriter, Function<CatalogEditor, ?> edit) {
+        return BlockingTransactions.executeStatements(manager, IsolationLevel.READ_COMMITTED, transaction -> {
+            transaction.setStatementKind(StatementKind.APPEND);
+            T result = BlockingTransactions.executeStatement(transaction, rowWriter);
+            transaction.setStatementKind(StatementKind.QUERY);
+            BlockingTransactions.executeStatement(transaction, _ -> applyEdit(createEditor(transaction), edit));
+            return result;
+        });
+    }
+
+    private CatalogEditor createEditor(Transaction transaction) {
+        return new CatalogEditor(transaction, cache.getCatalog(transaction), manager.hasReachedVersion3());
+    }
+
+    private <T> T applyEdit(CatalogEditor editor, Function<CatalogEditor, T> body) {
+        T result = body.apply(editor);
+        editor.writeChanges();
+        editor.checkGrowth(
+                new HeapBudget(manager.getSmallestHeapBytes()).getCatalogBytes() / HEAP_BYTES_PER_CATALOG_BYTE);
+        return result;
     }
 }
