@@ -11,6 +11,4 @@ A SET that reads tables now copies the session's settings first.
 
 **Tests.** `StatementRestartTest.foundRowsIsThatOfThePreviousStatement`, `systemVariableIsAssignedOnce`.
 
-**Still open.** `SET GLOBAL` takes effect at once, so a restart evaluates such a self-referring value again (from reading).
-
 **Cost.** Not measured.

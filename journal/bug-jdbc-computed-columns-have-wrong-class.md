@@ -6,8 +6,8 @@
 
 **Cause.** The column definition of an expression kept the display length 1, and all JSON had the binary character set.
 
-**Fix.** `ColumnDefinitions` reports both only for a column of a table or view. Of 35 queries compared with MySQL 8.4, these still differ: a TINYINT(1) under
-`WITH ROLLUP` keeps length 1; a table's JSON column stays binary through a merged derived table, where MySQL reports text; and JSON from a union or a materialized table is text, where MySQL reports binary.
+**Fix.** `ColumnDefinitions` reports both only for a column of a table or view. Of 35 queries compared with MySQL 8.4, [two were fixed later](bug-jdbc-class-through-view-or-rollup.md).
+JSON from a union or a materialized table is text, where MySQL reports binary.
 
 **Test.** `ComputedColumnMetadataTest`.
 

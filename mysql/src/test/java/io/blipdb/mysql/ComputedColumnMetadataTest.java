@@ -27,6 +27,9 @@ class ComputedColumnMetadataTest {
             SELECT state FROM test.t UNION ALL SELECT state FROM test.t | true | 4
             SELECT * FROM (SELECT COALESCE(state, state) FROM test.t) computed | true | 4
             SELECT * FROM (SELECT MAX(state) FROM test.t) materialized | true | 1
+            SELECT state FROM test.t GROUP BY state WITH ROLLUP | true | 4
+            SELECT * FROM (SELECT detail FROM test.t) merged | false | 4294967295
+            SELECT * FROM (SELECT detail FROM test.t LIMIT 1) materialized | true | 4294967295
             SELECT detail FROM test.t | true | 4294967295
             SELECT JSON_ARRAY(state) FROM test.t | false | 4294967295
             """)

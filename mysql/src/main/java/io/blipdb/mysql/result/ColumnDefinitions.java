@@ -31,7 +31,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
     private static final int AUTO_INCREMENT_FLAG = 1 << 9;
     private static final int SET_FLAG = 1 << 11;
     private static final ResultColumn.Origin NO_ORIGIN =
-            new ResultColumn.Origin("", "", "", "", false, false, false, false);
+            new ResultColumn.Origin("", "", "", "", false, false, false, false, false);
 
     static ColumnDefinitions of(ResultDescription description, CharacterSet characterSet) {
         if (description.getEncoding() instanceof ColumnDefinitions cached && cached.characterSet == characterSet) {
@@ -65,9 +65,9 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
             writer.writeLengthEncodedBytes(characterSet.encode(name));
         }
         SqlType type = column.type();
-        // MySQL reports the JSON of a table column as binary and computed JSON as text, which drivers then decode.
+        // MySQL reports the JSON of a table column as binary and computed or merged JSON as text, which drivers decode.
         boolean isText = type.family() == TypeFamily.STRING
-                || (type.family() == TypeFamily.JSON && origin.tableName().isEmpty());
+                || (type.family() == TypeFamily.JSON && (origin.tableName().isEmpty() || origin.isMerged()));
         long lengthBytes = getDisplayLength(column) * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
         writer.writeByte(FIXED_FIELDS_BYTES);
         writer.writeInteger((isText ? characterSet.getDefaultCollation() : Collation.BINARY).getId(), 2);

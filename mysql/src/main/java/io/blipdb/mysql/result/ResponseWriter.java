@@ -8,6 +8,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.session.Session;
@@ -39,6 +40,9 @@ public final class ResponseWriter {
     private Capabilities capabilities = new Capabilities(0);
     private RowFormat rowFormat = RowFormat.TEXT;
     private @Nullable RowEncoder rowEncoder;
+    /** The current command's result set, as long as its column definitions have not been sent. */
+    private @Nullable ResultDescription unsentDescription;
+
     private int discardOffset;
     private int discardSequenceId;
 
@@ -57,6 +61,7 @@ public final class ResponseWriter {
 
     public void setRowFormat(RowFormat format) {
         rowFormat = format;
+        unsentDescription = null;
     }
 
     public void writeOk(UpdateResult result, boolean hasMoreResults) {
@@ -64,6 +69,14 @@ public final class ResponseWriter {
     }
 
     public void writeError(SqlException error) {
+        // Connector/J reports the cancellation of a prepared query as a timeout only if the result set has begun.
+        if (unsentDescription != null
+                && rowFormat == RowFormat.BINARY
+                && error.getCode() == ErrorCode.QUERY_INTERRUPTED) {
+            startResultSet(unsentDescription);
+            rowEncoder = null;
+        }
+        unsentDescription = null;
         writer.startPacket();
         writer.writeByte(ERROR_HEADER);
         writer.writeInteger(error.getCode().getNumber(), 2);
@@ -77,6 +90,7 @@ public final class ResponseWriter {
 
     public void startResultSet(ResultDescription description) {
         markDiscardOffset();
+        unsentDescription = description;
         ColumnDefinitions columns = ColumnDefinitions.of(description, getResultCharacterSet());
         rowEncoder = new RowEncoder(
                 writer,
@@ -99,6 +113,7 @@ public final class ResponseWriter {
 
     /** Makes the output so far permanent: {@link #discardResultSet} removes only what follows. */
     public void markDiscardOffset() {
+        unsentDescription = null;
         discardOffset = writer.getSizeBytes();
         discardSequenceId = writer.getSequenceId();
     }
@@ -115,6 +130,7 @@ public final class ResponseWriter {
     /** Ends a result set or a field list. */
     public void writeEndOfResult(boolean hasMoreResults) {
         rowEncoder = null;
+        unsentDescription = null;
         if (capabilities.contains(Capabilities.DEPRECATE_EOF)) {
             writeOkPacket(EOF_HEADER, UpdateResult.EMPTY, hasMoreResults);
         } else {

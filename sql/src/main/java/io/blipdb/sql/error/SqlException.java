@@ -38,6 +38,22 @@ public class SqlException extends RuntimeException {
         return code;
     }
 
+    /** Returns whether the error depends on timing or load, and not on the data that its statement read. */
+    public boolean isTransient() {
+        return switch (code) {
+            case LOCK_WAIT_TIMEOUT,
+                    LOCK_NOWAIT,
+                    QUERY_INTERRUPTED,
+                    QUERY_TIMEOUT,
+                    OUT_OF_RESOURCES,
+                    OUT_OF_SORTMEMORY,
+                    RECORD_FILE_FULL,
+                    CAPACITY_EXCEEDED,
+                    TRANS_CACHE_FULL -> true;
+            default -> false;
+        };
+    }
+
     @Override
     public synchronized Throwable fillInStackTrace() {
         return this;

@@ -14,7 +14,11 @@ public record ResultColumn(
         SqlType type,
         boolean nullable,
         @Nullable Origin origin) {
-    /** The names and key flags that the protocol's column definition carries. */
+    /**
+     * The names and key flags that the protocol's column definition carries.
+     *
+     * @param isMerged whether the column is selected from a view or derived table that MySQL does not materialize
+     */
     public record Origin(
             String databaseName,
             String tableAlias,
@@ -23,7 +27,8 @@ public record ResultColumn(
             boolean primaryKey,
             boolean uniqueKey,
             boolean multipleKey,
-            boolean autoIncrement) {}
+            boolean autoIncrement,
+            boolean isMerged) {}
 
     /** Creates a nullable computed column. */
     public ResultColumn(String name, SqlType type) {
@@ -46,6 +51,7 @@ public record ResultColumn(
                                 origin.primaryKey,
                                 origin.uniqueKey,
                                 origin.multipleKey,
-                                origin.autoIncrement));
+                                origin.autoIncrement,
+                                origin.isMerged));
     }
 }

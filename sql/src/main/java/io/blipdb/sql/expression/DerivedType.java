@@ -21,6 +21,8 @@ public record DerivedType(SqlType type, Usage usage) {
         OPERAND,
         /** An operand within a dividend, whose scale limits the digits of the quotient. */
         DIVIDEND,
+        /** A result of a conditional that is read as text. */
+        TEXT_RESULT,
         /** A number of rows, as in LIMIT. */
         ROW_COUNT
     }

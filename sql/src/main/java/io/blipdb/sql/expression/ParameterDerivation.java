@@ -18,9 +18,12 @@ import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,6 +40,7 @@ public final class ParameterDerivation {
     private final DerivedType[] types;
     private final Collation collation;
     private final BitSet dividendIndexes = new BitSet();
+    private final Map<Integer, Predicate<SqlType>> textResultTypesByIndex = new HashMap<>();
 
     /** Operands are bound once more for their types, which would take exponential time if it were repeated. */
     private final Set<ExpressionNode> visitedNodes = Sets.newIdentityHashSet();
@@ -57,10 +61,62 @@ public final class ParameterDerivation {
 
     public List<DerivedType> getTypes() {
         return IntStream.range(0, types.length)
-                .mapToObj(index -> dividendIndexes.get(index) && types[index].usage() == Usage.OPERAND
-                        ? new DerivedType(getType(index), Usage.DIVIDEND)
-                        : types[index])
+                .mapToObj(index -> new DerivedType(getType(index), getUsage(index)))
                 .toList();
+    }
+
+    private Usage getUsage(int index) {
+        if (types[index].usage() != Usage.OPERAND) {
+            return types[index].usage();
+        }
+        if (dividendIndexes.get(index)) {
+            return Usage.DIVIDEND;
+        }
+        return textResultTypesByIndex.getOrDefault(index, _ -> false).test(getType(index))
+                ? Usage.TEXT_RESULT
+                : Usage.OPERAND;
+    }
+
+    /** Declares that the client receives {@code node} as a select item, which MySQL reads as text if it is a DECIMAL. */
+    public void markSelectItem(ExpressionNode node) {
+        if (isEnabled()) {
+            textResultTypesByIndex.putAll(findResultPlaceholders(node, type -> type.kind() == TypeKind.DECIMAL));
+        }
+    }
+
+    /**
+     * Returns the placeholders that the conditional {@code node} can return, each with the derived types under which it
+     * stays text. COALESCE and IFNULL convert a number in any context.
+     */
+    private static Map<Integer, Predicate<SqlType>> findResultPlaceholders(
+            ExpressionNode node, Predicate<SqlType> keepsText) {
+        if (node instanceof ExpressionNode.Parameter parameter) {
+            return parameter.isPlaceholder() ? Map.of(parameter.index(), keepsText) : Map.of();
+        }
+        String name = node instanceof ExpressionNode.FunctionCall call ? Ascii.toLowerCase(call.name()) : "";
+        boolean isCoalescing = name.equals("coalesce") || name.equals("ifnull");
+        Map<Integer, Predicate<SqlType>> placeholders = new HashMap<>();
+        if (isCoalescing || name.equals("if") || node instanceof ExpressionNode.Case) {
+            for (ExpressionNode operand : listResultOperands(node)) {
+                placeholders.putAll(findResultPlaceholders(
+                        operand, isCoalescing ? keepsText.and(type -> !type.isNumeric()) : keepsText));
+            }
+        }
+        return placeholders;
+    }
+
+    /** A function that returns text reads its arguments as text. */
+    private void markTextArguments(ExpressionNode call, Function<ExpressionNode, SqlType> typeResolver) {
+        Map<Integer, Predicate<SqlType>> placeholders = new HashMap<>();
+        for (ExpressionNode argument : ExpressionNodes.getChildren(call)) {
+            if (!(argument instanceof ExpressionNode.Parameter)) {
+                placeholders.putAll(
+                        findResultPlaceholders(argument, type -> type.isNumeric() || type.kind() == TypeKind.JSON));
+            }
+        }
+        if (!placeholders.isEmpty() && typeResolver.apply(call).isString()) {
+            textResultTypesByIndex.putAll(placeholders);
+        }
     }
 
     /** Derives the types of the placeholders on which the type of {@code node} depends, unless it has a type already. */
@@ -105,6 +161,12 @@ public final class ParameterDerivation {
         if (!isUntyped(node) && operands.stream().anyMatch(this::isUntyped)) {
             SqlType type = getOperandType(node, unifyTypedOperands(operands, typeResolver));
             operands.forEach(operand -> deriveFromContext(operand, type, Usage.OPERAND));
+        }
+        if (node instanceof ExpressionNode.Cast
+                || (operands.isEmpty()
+                        && node instanceof ExpressionNode.FunctionCall call
+                        && !getSignature(call).startsWith("json_"))) {
+            markTextArguments(node, typeResolver);
         }
     }
 

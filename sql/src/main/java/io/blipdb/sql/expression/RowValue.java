@@ -3,10 +3,22 @@ package io.blipdb.sql.expression;
 import io.blipdb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
-/** The element at {@code index} of the row: a column, or the result of an aggregate or window function. */
-public record RowValue(int index, SqlType type, boolean nullable) implements Expression {
+/**
+ * The element at {@code index} of the row: a column, or the result of an aggregate or window function.
+ *
+ * @param lazyValue computes the element if the row does not hold it yet
+ */
+public record RowValue(
+        int index, SqlType type, boolean nullable, @Nullable LazyValue lazyValue) implements Expression {
+    public RowValue(int index, SqlType type, boolean nullable) {
+        this(index, type, nullable, null);
+    }
+
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+        if (lazyValue != null) {
+            lazyValue.computeIfPending(index, row, context);
+        }
         return row[index];
     }
 }

@@ -5,10 +5,19 @@ import com.google.common.base.CharMatcher;
 import io.blipdb.sql.type.CharacterSet;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a statement in the character set of its client. */
 public final class ClientText {
+    /** Distinguishes a string that has become hexadecimal from a literal that was written so. */
+    static final String TEXT_MARKER = " /*text*/ ";
+
+    private static final Pattern REWRITTEN_LITERAL =
+            Pattern.compile("_(\\w+)" + Pattern.quote(TEXT_MARKER) + "X'((?:[0-9a-f]{2})*+)'");
+
     private ClientText() {}
 
     /** Returns whether {@link #transcode} can change any statement. */
@@ -48,7 +57,8 @@ public final class ClientText {
                             || (isDefinition && changesBytes(value.toString(), clientSet, CharacterSet.UTF8MB4)))) {
                 result.append(sql, copiedOffset, start)
                         .append(introducer)
-                        .append(" X'")
+                        .append(TEXT_MARKER)
+                        .append("X'")
                         .append(HexFormat.of().formatHex(SqlText.encode(value.toString())))
                         .append('\'');
                 copiedOffset = end;
@@ -60,6 +70,21 @@ public final class ClientText {
     /** Returns {@code text}, a result of {@link SqlText#decode}, as {@code clientSet} reads its bytes. */
     public static String decode(String text, CharacterSet clientSet) {
         return clientSet == CharacterSet.LATIN1 ? clientSet.decode(SqlText.encode(text)) : text;
+    }
+
+    /** Returns the label of the select item {@code sql}, with the strings that {@link #transcode} has replaced. */
+    static String restoreLabel(String sql) {
+        Matcher literal = REWRITTEN_LITERAL.matcher(sql);
+        return literal.matches()
+                ? decodeLiteral(literal).stripLeading()
+                : literal.replaceAll(match -> Matcher.quoteReplacement(
+                        "_" + Ascii.toLowerCase(match.group(1)) + "'" + decodeLiteral(match) + "'"));
+    }
+
+    private static String decodeLiteral(MatchResult literal) {
+        CharacterSet characterSet =
+                Ascii.equalsIgnoreCase(literal.group(1), "latin1") ? CharacterSet.LATIN1 : CharacterSet.UTF8MB4;
+        return characterSet.decode(HexFormat.of().parseHex(literal.group(2)));
     }
 
     private static boolean changesBytes(String value, CharacterSet clientSet, CharacterSet connectionSet) {

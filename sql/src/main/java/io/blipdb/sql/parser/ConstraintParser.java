@@ -85,7 +85,7 @@ final class ConstraintParser {
         List<Token> consumedTokens = new ArrayList<>();
         ExpressionNode node =
                 tokens.parseParenthesized(_ -> tokens.parseRecorded(ExpressionParser::parseExpression, consumedTokens));
-        String text = StoredText.formatTokens(consumedTokens, tokens);
+        String text = StoredText.formatTokens(consumedTokens, tokens, false);
         boolean isOperator = !(node instanceof ExpressionNode.FunctionCall
                 || node instanceof ExpressionNode.Cast
                 || ExpressionNodes.getChildren(node).isEmpty());

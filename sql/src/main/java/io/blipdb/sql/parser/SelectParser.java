@@ -25,6 +25,10 @@ import java.util.regex.Pattern;
 /** Parses one query block, from SELECT through WINDOW. */
 final class SelectParser {
     static final int MAX_LABEL_LENGTH = 255;
+
+    /** A character of a label can take eight digits in a hexadecimal literal. */
+    private static final int MAX_LABEL_SOURCE_LENGTH = 16 * MAX_LABEL_LENGTH;
+
     private static final ImmutableSet<String> OPTIONS = Keywords.splitWords(
             "ALL DISTINCT DISTINCTROW HIGH_PRIORITY STRAIGHT_JOIN SQL_SMALL_RESULT SQL_BIG_RESULT SQL_BUFFER_RESULT SQL_NO_CACHE SQL_CALC_FOUND_ROWS");
 
@@ -120,7 +124,11 @@ final class SelectParser {
                         (first.type() == TokenType.STRING ? first.getString() : value).stripLeading(),
                         MAX_LABEL_LENGTH,
                         "");
-            default -> tokens.getTextFrom(first.start(), MAX_LABEL_LENGTH);
+            default ->
+                Ascii.truncate(
+                        ClientText.restoreLabel(tokens.getTextFrom(first.start(), MAX_LABEL_SOURCE_LENGTH)),
+                        MAX_LABEL_LENGTH,
+                        "");
         };
     }
 

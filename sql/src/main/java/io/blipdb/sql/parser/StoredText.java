@@ -15,14 +15,22 @@ final class StoredText {
     static StoredExpression parseStoredExpression(TokenCursor tokens, Function<TokenCursor, ExpressionNode> rule) {
         List<Token> consumedTokens = new ArrayList<>();
         ExpressionNode expression = tokens.parseRecorded(rule, consumedTokens);
-        return new StoredExpression(expression, formatTokens(consumedTokens, tokens));
+        return new StoredExpression(expression, formatTokens(consumedTokens, tokens, false));
     }
 
+    /** Formats a query, whose labels depend on {@link ClientText#TEXT_MARKER}. */
     static String formatTokens(List<Token> consumedTokens, TokenCursor tokens) {
+        return formatTokens(consumedTokens, tokens, true);
+    }
+
+    static String formatTokens(List<Token> consumedTokens, TokenCursor tokens, boolean keepsTextMarkers) {
         StringBuilder text = new StringBuilder();
         int previousEnd = consumedTokens.getFirst().start();
         for (Token token : consumedTokens) {
-            text.append(token.start() > previousEnd ? " " : "").append(formatToken(token, tokens));
+            String gap =
+                    token.start() > previousEnd ? tokens.getTextFrom(previousEnd, token.start() - previousEnd) : "";
+            text.append(gap.isEmpty() || (keepsTextMarkers && gap.equals(ClientText.TEXT_MARKER)) ? gap : " ")
+                    .append(formatToken(token, tokens));
             previousEnd = token.end();
         }
         return text.toString();

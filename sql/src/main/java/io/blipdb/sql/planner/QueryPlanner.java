@@ -49,12 +49,24 @@ public final class QueryPlanner {
 
     /** Plans a client's SELECT, which obeys {@code sql_select_limit} and sets FOUND_ROWS(). */
     public static ExecutableStatement planSelect(Query query, PlanningContext context) {
-        Limit limit = query.limit();
-        RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, context);
         PlanningState state = new PlanningState(context);
         state.setClientBlock(query.body());
-        if (rowLimit == null
-                || !(query.getFirstBlock() instanceof QueryBody.Select select && select.calculateFoundRows())) {
+        return planWithFoundRows(query, state, null);
+    }
+
+    /** Like {@link #planQuery}, for the query of SELECT ... INTO or INSERT ... SELECT, which sets FOUND_ROWS(). */
+    public static ExecutableStatement planCountedQuery(Query query, PlanningContext context) {
+        PlanningState state = new PlanningState(context);
+        state.disableRounding(query);
+        return planWithFoundRows(query, state, RowLimit.UNLIMITED);
+    }
+
+    /** {@code defaultLimit} applies if {@code query} has no LIMIT. Null stands for {@code sql_select_limit}. */
+    private static ExecutableStatement planWithFoundRows(
+            Query query, PlanningState state, @Nullable RowLimit defaultLimit) {
+        Limit limit = query.limit();
+        RowLimit rowLimit = limit == null ? defaultLimit : QueryBinder.bindLimit(limit, state.getContext());
+        if (!(query.getFirstBlock() instanceof QueryBody.Select select && select.calculateFoundRows())) {
             return planWithOperator(query, state, source -> new ClientRows(source, rowLimit));
         }
         Query unlimited = new Query(query.with(), query.body(), query.orderBy(), null);
@@ -62,7 +74,7 @@ public final class QueryPlanner {
     }
 
     public static ExecutableStatement planSelectInto(Statement.SelectInto statement, PlanningContext context) {
-        ExecutableStatement query = planQuery(statement.query(), context);
+        ExecutableStatement query = planCountedQuery(statement.query(), context);
         if (query.getResultColumns().size() != statement.variableNames().size()) {
             throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
         }

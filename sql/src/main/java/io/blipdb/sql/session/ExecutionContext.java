@@ -125,8 +125,8 @@ final class ExecutionContext implements CommandContext {
         }
     }
 
-    /** Precedes an effect that cannot be undone, such as sending rows. The statement then runs only once. */
-    void preventRepetition() {
+    @Override
+    public void preventRepetition() {
         control.requireWorkerThread();
         if (transaction != null) {
             transaction.disableStatementRestart();

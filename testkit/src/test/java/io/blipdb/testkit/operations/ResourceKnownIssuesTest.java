@@ -25,38 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 class ResourceKnownIssuesTest {
     private static final long SMALL_VOLUME_BYTES = 384L << 20;
     private static final int IMAGE_BYTES = 256 << 10;
-    private static final int VISITS_PER_INSERT = 10_000;
     private static final String POSTER_SCHEMA = "CREATE DATABASE shop; CREATE TABLE shop.poster (image LONGBLOB)";
 
     @TempDir
     Path directory;
-
-    @Test
-    @ExpectedFailure(issue = "grouped_count_distinct_does_not_spill", message = "the report.*memory")
-    void distinctCountOfManyGroupsSpills() throws Exception {
-        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
-            LocalNode node = cluster.getNode("node1");
-            node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-Xmx300m"));
-            cluster.start();
-            try (Connection connection = Operator.openConnection(node)) {
-                executeScript(connection, """
-                        CREATE DATABASE shop;
-                        CREATE TABLE shop.visit (id INT PRIMARY KEY, day INT, visitor CHAR(32));
-                        SET cte_max_recursion_depth = 100000""");
-                for (int firstId = 0; firstId < 400_000; firstId += VISITS_PER_INSERT) {
-                    executeSql(connection, """
-                            INSERT INTO shop.visit
-                            WITH RECURSIVE ids (id) AS (SELECT %d UNION ALL SELECT id + 1 FROM ids LIMIT %d)
-                            SELECT id, id MOD 100, MD5(id) FROM ids""".formatted(firstId, VISITS_PER_INSERT));
-                }
-
-                assertThatCode(() ->
-                                executeSql(connection, "SELECT COUNT(DISTINCT visitor) FROM shop.visit GROUP BY day"))
-                        .as("the report")
-                        .doesNotThrowAnyException();
-            }
-        }
-    }
 
     @Test
     @ExpectedFailure(issue = "one_full_disk_stops_all_inserts", message = "the inserts.*the disk of node1")

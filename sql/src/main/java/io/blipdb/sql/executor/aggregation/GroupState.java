@@ -12,6 +12,7 @@ final class GroupState {
     private final GroupLayout layout;
     private final @Nullable Object[] firstRow;
     private final Accumulator[] accumulators;
+    private boolean hasGrown;
 
     /** Starts an empty group that is represented by the row in {@code frame}. */
     GroupState(GroupLayout layout, @Nullable Object[] frame, MemoryReservation memory) {
@@ -26,12 +27,19 @@ final class GroupState {
     }
 
     void addRow(@Nullable Object[] frame, StatementContext context, MemoryReservation memory) {
+        hasGrown = false;
         for (Accumulator accumulator : accumulators) {
             long retainedBytes = accumulator.addRow(frame, context);
             if (retainedBytes > 0) {
+                hasGrown = true;
                 memory.reserveBytes(retainedBytes);
             }
         }
+    }
+
+    /** Returns whether an accumulator has retained a value of the last row. */
+    boolean hasGrown() {
+        return hasGrown;
     }
 
     /** Writes the group's first row and its aggregate results to {@code frame}. */

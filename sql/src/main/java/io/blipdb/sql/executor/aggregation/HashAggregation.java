@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.RowWork;
@@ -16,27 +18,44 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * GROUP BY over unordered input. The groups that fit in memory come first, in the order of their first rows. The rows
- * of all other groups wait on disk.
+ * of all other groups wait on disk. A group that grows while memory is scarce is suspended: its further rows wait there
+ * too, and the first of them has the group's index as an additional value.
  */
 public record HashAggregation(RowSource input, HashKey key, GroupLayout layout) implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        List<@Nullable GroupState> suspendedGroups = new ArrayList<>();
         try (MemoryReservation memory = new MemoryReservation(context);
-                KeyedRows overflow = new KeyedRows(layout.inputSlots().size(), context)) {
-            return emitGroups(collectGroups(frame, context, memory, overflow), frame, context, consumer)
-                    && groupOverflow(overflow, frame, context, memory, consumer);
+                KeyedRows overflow = new KeyedRows(layout.inputSlots().size() + 1, context)) {
+            if (!emitGroups(
+                    collectGroups(frame, context, memory, overflow, suspendedGroups), frame, context, consumer)) {
+                return false;
+            }
+            if (suspendedGroups.isEmpty()) {
+                memory.releaseAll();
+            }
+            return overflow.isEmpty() || groupOverflow(overflow, suspendedGroups, frame, context, consumer);
         }
     }
 
     private Collection<GroupState> collectGroups(
-            @Nullable Object[] frame, StatementContext context, MemoryReservation memory, KeyedRows overflow) {
+            @Nullable Object[] frame,
+            StatementContext context,
+            MemoryReservation memory,
+            KeyedRows overflow,
+            List<@Nullable GroupState> suspendedGroups) {
         Map<Object, GroupState> groups = new LinkedHashMap<>();
         input.produceRows(frame, context, () -> {
             Object rowKey = key.computeGroupKey(frame, context);
             GroupState group = groups.get(rowKey);
+            if (group != null && group.hasGrown() && memory.shouldSpill()) {
+                overflow.addRow(rowKey, saveRow(frame, (long) suspendedGroups.size()));
+                suspendedGroups.add(groups.remove(rowKey));
+                return true;
+            }
             if (group == null) {
                 if (!overflow.isEmpty() || memory.shouldSpill()) {
-                    overflow.addRow(rowKey, layout.inputSlots().saveValues(frame));
+                    overflow.addRow(rowKey, saveRow(frame, null));
                     return true;
                 }
                 memory.reserveHashEntry(rowKey);
@@ -49,27 +68,39 @@ public record HashAggregation(RowSource input, HashKey key, GroupLayout layout) 
         return groups.values();
     }
 
+    private @Nullable Object[] saveRow(@Nullable Object[] frame, @Nullable Long suspendedIndex) {
+        @Nullable Object[] row = new @Nullable Object[layout.inputSlots().size() + 1];
+        layout.inputSlots().copyValues(frame, row);
+        row[row.length - 1] = suspendedIndex;
+        return row;
+    }
+
     private boolean groupOverflow(
             KeyedRows overflow,
+            List<@Nullable GroupState> suspendedGroups,
             @Nullable Object[] frame,
             StatementContext context,
-            MemoryReservation memory,
             RowConsumer consumer) {
         List<GroupState> openGroup = new ArrayList<>();
-        return overflow.visitRows((row, isFirstOfKey) -> {
-                    if (isFirstOfKey && !emitGroups(openGroup, frame, context, consumer)) {
-                        return false;
-                    }
-                    layout.inputSlots().restoreValues(row, frame);
-                    if (isFirstOfKey) {
-                        memory.releaseAll();
-                        openGroup.clear();
-                        openGroup.add(new GroupState(layout, frame, memory));
-                    }
-                    openGroup.getFirst().addRow(frame, context, memory);
-                    return true;
-                })
-                && emitGroups(openGroup, frame, context, consumer);
+        try (MemoryReservation memory = new MemoryReservation(context)) {
+            return overflow.visitRows((row, isFirstOfKey) -> {
+                        if (isFirstOfKey && !emitGroups(openGroup, frame, context, consumer)) {
+                            return false;
+                        }
+                        layout.inputSlots().restoreValues(row, frame);
+                        if (isFirstOfKey) {
+                            memory.releaseAll();
+                            openGroup.clear();
+                            openGroup.add(
+                                    row[layout.inputSlots().size()] instanceof Long index
+                                            ? requireNonNull(suspendedGroups.set(index.intValue(), null))
+                                            : new GroupState(layout, frame, memory));
+                        }
+                        openGroup.getFirst().addRow(frame, context, memory);
+                        return true;
+                    })
+                    && emitGroups(openGroup, frame, context, consumer);
+        }
     }
 
     private static boolean emitGroups(

@@ -4,12 +4,17 @@ import com.google.common.math.LongMath;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.SqlType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The operands of LIMIT. */
 public record RowLimit(Expression count, Expression offset) {
+    public static final RowLimit UNLIMITED =
+            new RowLimit(new Constant(Long.MAX_VALUE, SqlType.BIGINT), new Constant(0L, SqlType.BIGINT));
+
     long evaluateOffset(@Nullable Object[] frame, StatementContext context) {
         return evaluateOperand(offset, frame, context);
     }

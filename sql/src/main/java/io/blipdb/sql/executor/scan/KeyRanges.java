@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.scan;
 
 import com.google.common.primitives.Ints;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.type.codec.KeyPart;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Computes the ranges of one index that a scan reads: the union of those of its {@code patterns}.
  *
  * @param unique whether values for all {@code parts}, none of them NULL, form a complete key
+ * @param isAlternative whether the patterns come from operands of OR, which is also evaluated on the rows
  * @param filter further restricts the keys within the ranges
  */
 public record KeyRanges(
@@ -20,6 +22,7 @@ public record KeyRanges(
         List<KeyPart> parts,
         boolean unique,
         List<Pattern> patterns,
+        boolean isAlternative,
         @Nullable KeyFilter filter) {
     /** Bounds the cross product of IN and OR lists. Beyond it, the remaining columns are left to the filter. */
     private static final int MAXIMUM_COMBINATION_COUNT = 100_000;
@@ -52,7 +55,7 @@ public record KeyRanges(
     }
 
     public KeyRanges withoutFilter() {
-        return new KeyRanges(keyspaceId, parts, unique, patterns, null);
+        return new KeyRanges(keyspaceId, parts, unique, patterns, isAlternative, null);
     }
 
     /** Returns whether every selected key satisfies {@code condition} on the part at {@code partIndex}. */
@@ -92,19 +95,28 @@ public record KeyRanges(
     List<KeyRange> computeRanges(boolean splitsShortRanges, @Nullable Object[] frame, StatementContext context) {
         List<KeyRange> ranges = new ArrayList<>(1);
         for (int index = 0; index < patterns.size(); index++) {
-            addRanges(patterns.get(index), splitsShortRanges, frame, context, ranges);
+            // The leading equalities, which are usually all conditions, extend one key in place.
+            KeyWriter commonPrefix = new KeyWriter().writeInt(keyspaceId);
+            try {
+                addRanges(patterns.get(index), commonPrefix, splitsShortRanges, frame, context, ranges);
+            } catch (SqlException error) {
+                if (!isAlternative || error.isTransient()) {
+                    throw error;
+                }
+                // Another operand of the OR, or a guard, may keep the rows from evaluating the invalid value.
+                ranges.add(KeyRange.ofPrefix(commonPrefix.toByteArray(), false));
+            }
         }
         return ranges.size() > 1 ? KeyRange.mergeRanges(ranges) : ranges;
     }
 
     private void addRanges(
             Pattern pattern,
+            KeyWriter commonPrefix,
             boolean splitsShortRanges,
             @Nullable Object[] frame,
             StatementContext context,
             List<KeyRange> ranges) {
-        // The leading equalities, which are usually all conditions, extend one key in place.
-        KeyWriter commonPrefix = new KeyWriter().writeInt(keyspaceId);
         int partCount = 0;
         while (partCount < pattern.points.size()
                 && pattern.points.get(partCount) instanceof PointCondition.AnyOf equality

@@ -27,7 +27,6 @@ public record QuerySource(ExecutableStatement query, List<ColumnWriter> columns)
             rows.add(values.clone());
         };
         query.execute(context.getStatement(), buffer);
-        context.getStatement().setFoundRows(rows.size());
         List<ResultColumn> resultColumns = query.getResultColumns();
         return new Rows(rows.size(), RowOrigin.BULK_INSERT, row -> {
             @Nullable Object[] values = rows.remove();

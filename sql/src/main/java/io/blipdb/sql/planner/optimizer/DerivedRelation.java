@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.LazyValue;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,21 @@ public final class DerivedRelation implements Relation {
     @Override
     public void offerCondition(Expression condition, BitSet slots) {
         query.offerCondition(condition, slots);
+    }
+
+    @Override
+    public @Nullable LazyValue findLazyValue(int position) {
+        return query.findLazyValue(position);
+    }
+
+    @Override
+    public boolean isMerged() {
+        return query.isMerged();
+    }
+
+    @Override
+    public void collectSlots(BitSet slots) {
+        query.collectSlots(slots);
     }
 
     @Override

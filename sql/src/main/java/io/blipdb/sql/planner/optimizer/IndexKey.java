@@ -45,17 +45,22 @@ record IndexKey(Index index, List<KeyPart> parts, List<Integer> slots) {
     }
 
     /** Returns the ranges that {@code restriction} selects, with a filter if it also restricts a later part. */
-    KeyRanges createRanges(Restriction restriction) {
+    KeyRanges createRanges(Restriction restriction, boolean isAlternative) {
         List<KeyRanges.Pattern> patterns = createPatterns(restriction, 0);
         int pointCount = patterns.stream()
                 .mapToInt(pattern -> pattern.points().size())
                 .max()
                 .orElseThrow();
         return new KeyRanges(
-                index.keyspaceId(), parts, index.unique(), patterns, createFilter(restriction, pointCount + 1));
+                index.keyspaceId(),
+                parts,
+                index.unique(),
+                patterns,
+                isAlternative,
+                createFilter(restriction, isAlternative, pointCount + 1));
     }
 
-    private @Nullable KeyFilter createFilter(Restriction restriction, int firstPartIndex) {
+    private @Nullable KeyFilter createFilter(Restriction restriction, boolean isAlternative, int firstPartIndex) {
         for (int partIndex = firstPartIndex; partIndex < parts.size(); partIndex++) {
             List<KeyRanges.Pattern> patterns =
                     createPatterns(restriction.removePredicates(ColumnPredicate::hasSubquery), partIndex);
@@ -64,7 +69,12 @@ record IndexKey(Index index, List<KeyPart> parts, List<Integer> slots) {
                 return new KeyFilter(
                         parts.subList(0, partIndex),
                         new KeyRanges(
-                                index.keyspaceId(), parts.subList(partIndex, parts.size()), false, patterns, null));
+                                index.keyspaceId(),
+                                parts.subList(partIndex, parts.size()),
+                                false,
+                                patterns,
+                                isAlternative,
+                                null));
             }
         }
         return null;

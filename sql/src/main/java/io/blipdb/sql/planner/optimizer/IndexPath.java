@@ -37,13 +37,17 @@ final class IndexPath {
 
     /**
      * Creates a path. If it {@code omitsFilters} for the conjuncts that it enforces, it does not decode their columns.
+     * The paths of an index union, each for one operand of OR, omit none.
      */
     IndexPath(StoredRelation relation, IndexLayout layout, Restriction restriction, boolean omitsFilters) {
         this.relation = relation;
         this.layout = layout;
         this.index = layout.getIndex();
         this.key = IndexKey.of(relation, layout);
-        this.estimator = new RangeEstimator(relation.getStatistics(), layout, key.createRanges(restriction));
+        this.estimator = new RangeEstimator(
+                relation.getStatistics(),
+                layout,
+                key.createRanges(restriction, restriction.isDisjunction() || !omitsFilters));
         // A key filter pays if it saves row fetches or allows seeks.
         this.ranges = (index.isPrimary() ? isSkipScan() : estimator.hasAffordableFilter())
                 ? estimator.ranges()

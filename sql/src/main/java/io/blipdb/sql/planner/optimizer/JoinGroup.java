@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.optimizer;
 
 import com.google.common.collect.Lists;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.ImpliedCondition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -66,7 +67,8 @@ public record JoinGroup(List<SourceTable> tables, List<JoinGroup> outerJoins, Li
             if (slots.stream().allMatch(tableSlots::contains)) {
                 table.getRelation().offerCondition(condition, slots);
                 if (getTableMask() != table.getMask()) {
-                    conjuncts.add(new Conjunct(condition, table.getMask(), Restriction.NONE, null, false));
+                    conjuncts.add(new Conjunct(
+                            new ImpliedCondition(condition), table.getMask(), Restriction.NONE, null, false));
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.executor.operator.FirstRow;
 import io.blipdb.sql.executor.operator.NestedLoopJoin;
 import io.blipdb.sql.executor.operator.SingleRow;
@@ -39,6 +40,7 @@ final class JoinPlanner {
     private final @Nullable LooseScanPlanner looseScans;
     private final List<JoinInput> inputs = new ArrayList<>();
     private final List<Conjunct> conjuncts;
+    private final List<SourceTable> volatileLateralTables;
     private final long tableMask;
     private final long externalDependencies;
 
@@ -56,6 +58,9 @@ final class JoinPlanner {
         this.looseScans =
                 group.isLocking() || (group.getDependencies() & Dependencies.VOLATILE) != 0 ? null : looseScans;
         this.conjuncts = group.conjuncts();
+        this.volatileLateralTables = group.getAllTables().stream()
+                .filter(table -> !table.getCorrelatedResultSlots().isEmpty())
+                .toList();
         this.tableMask = group.getTableMask();
         this.externalDependencies = group.getDependencies() & ~tableMask & ~Dependencies.VOLATILE;
         this.unneededTables =
@@ -102,7 +107,7 @@ final class JoinPlanner {
             return cheapest;
         }
         List<Plan> plans = inputs.stream()
-                .flatMap(input -> input instanceof TableInput table && table.getPrecedingTables() == Dependencies.NONE
+                .flatMap(input -> input instanceof TableInput table && mayFollow(table, Dependencies.NONE)
                         ? table.planStarts().stream().map(start -> new Step(table, start))
                         : Stream.empty())
                 .sorted(Comparator.comparingDouble(Step::getScore))
@@ -164,8 +169,7 @@ final class JoinPlanner {
 
     private @Nullable Plan planAllRowsInOrder(List<ColumnOrder> order) {
         for (JoinInput input : inputs) {
-            if (input instanceof TableInput table
-                    && Dependencies.isSubset(table.getPrecedingTables(), externalDependencies)) {
+            if (input instanceof TableInput table && mayFollow(table, externalDependencies)) {
                 Plan first = table.planOrderedStep(externalDependencies, order);
                 if (first != null) {
                     return completeJoin(new Step(input, first), 1);
@@ -178,10 +182,26 @@ final class JoinPlanner {
     /** Returns the steps that can follow the tables in {@code available}, the best first. */
     private Stream<Step> streamNextSteps(long available, double runCount) {
         return inputs.stream()
-                .filter(input -> (input.getTableMask() & available) == 0
-                        && Dependencies.isSubset(input.getPrecedingTables(), available))
+                .filter(input -> mayFollow(input, available))
                 .map(input -> new Step(input, input.planStep(available, Math.clamp(runCount, 1, 1e12))))
                 .sorted(Comparator.comparingDouble(Step::getScore));
+    }
+
+    /** The tables that a volatile lateral table reads come first, so that the join produces each of their rows once. */
+    private boolean mayFollow(JoinInput input, long available) {
+        return isReady(input, available)
+                && (volatileLateralTables.isEmpty()
+                        || isReadByVolatileLateral(input)
+                        || inputs.stream()
+                                .noneMatch(other -> isReady(other, available) && isReadByVolatileLateral(other)));
+    }
+
+    private static boolean isReady(JoinInput input, long available) {
+        return (input.getTableMask() & available) == 0 && Dependencies.isSubset(input.getPrecedingTables(), available);
+    }
+
+    private boolean isReadByVolatileLateral(JoinInput input) {
+        return volatileLateralTables.stream().anyMatch(table -> (table.getDependencies() & input.getTableMask()) != 0);
     }
 
     private Step chooseNextStep(long available, double runCount) {
@@ -193,7 +213,7 @@ final class JoinPlanner {
     }
 
     private Plan completeJoin(Step first, double runCount) {
-        Plan joined = first.plan;
+        Plan joined = addInvalidation(first);
         long available = externalDependencies | first.input.getTableMask();
         Plan unneeded = null;
         while (!Dependencies.isSubset(tableMask, available)) {
@@ -203,7 +223,7 @@ final class JoinPlanner {
 
                 unneeded = unneeded == null ? next.plan : unneeded.joinWith(next.plan);
             } else {
-                joined = joined.joinWith(next.plan);
+                joined = joined.joinWith(addInvalidation(next));
             }
             available |= next.input.getTableMask();
         }
@@ -213,6 +233,19 @@ final class JoinPlanner {
                             Math.min(1, unneeded.rowCount()), unneeded.rowCount() > 1 ? Costs.SEEK : 0, FirstRow::new));
         }
         return joined.addOperator(this::addRemainingFilters);
+    }
+
+    /** Makes each row of {@code step} discard the retained rows of the later lateral tables that read it. */
+    private Plan addInvalidation(Step step) {
+        if (volatileLateralTables.isEmpty()) {
+            return step.plan;
+        }
+        long stepMask = step.input.getTableMask();
+        List<Integer> slots = volatileLateralTables.stream()
+                .filter(table -> (table.getDependencies() & stepMask) != 0 && (table.getMask() & stepMask) == 0)
+                .flatMap(table -> table.getCorrelatedResultSlots().stream())
+                .toList();
+        return step.plan.addOperator(source -> CorrelatedRows.discardAtEachRow(source, slots));
     }
 
     /** Adds the conjuncts that depend on no table before the join, and the volatile ones after it. */

@@ -2,10 +2,14 @@ package io.blipdb.sql.planner.optimizer;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.executor.operator.Projection;
+import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.LazyValue;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A select item. A plain column of the block keeps its slot, and any other value is computed as late as possible. */
@@ -17,13 +21,23 @@ public final class OutputColumn {
         LAST
     }
 
+    private static final Expression PENDING_FLAG = new Constant(1L, SqlType.BIGINT);
+    private static final Expression NULL_VALUE = new Constant(null, SqlType.NULL);
+
     private final RelationColumn column;
     private final Expression expression;
     private final @Nullable Set<TableColumn> inputColumns;
+    private final boolean hasSubquery;
     private Stage stage = Stage.LAST;
+    private @Nullable LazyValue lazyValue;
 
     /** Creates an item whose value follows from {@code inputColumns}, unless that is null. */
-    public OutputColumn(RelationColumn column, Expression expression, @Nullable Set<TableColumn> inputColumns) {
+    public OutputColumn(
+            RelationColumn column,
+            Expression expression,
+            @Nullable Set<TableColumn> inputColumns,
+            boolean hasSubquery) {
+        this.hasSubquery = hasSubquery;
         this.column = column;
         this.expression = expression;
         this.inputColumns = inputColumns;
@@ -62,11 +76,41 @@ public final class OutputColumn {
         return !(expression instanceof RowValue value && value.index() == column.slot());
     }
 
+    /**
+     * Leaves the evaluation to the reader of the block. A subquery is not deferred, because the statement may have
+     * written its tables by then.
+     */
+    void deferComputation(PlanningState state) {
+        if (stage == Stage.LAST && !hasSubquery) {
+            lazyValue = isComputed()
+                    ? new LazyValue(expression, state.allocateSlot())
+                    : ((RowValue) expression).lazyValue();
+        }
+    }
+
+    @Nullable
+    LazyValue findLazyValue() {
+        return lazyValue;
+    }
+
+    private Stream<Projection.Computation> streamComputations() {
+        if (lazyValue == null) {
+            return isComputed() || ((RowValue) expression).lazyValue() != null
+                    ? Stream.of(new Projection.Computation(column.slot(), expression))
+                    : Stream.empty();
+        }
+        return isComputed()
+                ? Stream.of(
+                        new Projection.Computation(column.slot(), NULL_VALUE),
+                        new Projection.Computation(lazyValue.getPendingSlot(), PENDING_FLAG))
+                : Stream.empty();
+    }
+
     /** Returns the computations of {@code outputs} that belong to {@code stage}. */
     static List<Projection.Computation> getComputations(List<OutputColumn> outputs, Stage stage) {
         return outputs.stream()
-                .filter(output -> output.stage == stage && output.isComputed())
-                .map(output -> new Projection.Computation(output.column.slot(), output.expression))
+                .filter(output -> output.stage == stage)
+                .flatMap(OutputColumn::streamComputations)
                 .toList();
     }
 }

@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.LazyValue;
 import io.blipdb.sql.expression.RowValue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,35 @@ public record QueryBlock(
     public void discardOrder() {
         if (returnsJoinedRows() && !order.isEmpty()) {
             order.clear();
+        }
+    }
+
+    @Override
+    public boolean isMerged() {
+        return returnsJoinedRows() && !joins.tables().isEmpty();
+    }
+
+    @Override
+    public void deferComputations() {
+        if (isMerged()) {
+            outputs.forEach(output -> output.deferComputation(state));
+        }
+    }
+
+    @Override
+    public @Nullable LazyValue findLazyValue(int position) {
+        return outputs.get(position).findLazyValue();
+    }
+
+    @Override
+    public void collectSlots(BitSet slots) {
+        Relation.super.collectSlots(slots);
+        List<LazyValue> lazyValues = outputs.stream()
+                .flatMap(output -> Stream.ofNullable(output.findLazyValue()))
+                .toList();
+        if (!lazyValues.isEmpty()) {
+            slots.or(joins.getSlots());
+            lazyValues.forEach(value -> slots.set(value.getPendingSlot()));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.LazyValue;
 import io.blipdb.sql.expression.RowValue;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +43,22 @@ public interface Relation {
      * it.
      */
     default void offerCondition(Expression condition, BitSet slots) {}
+
+    /**
+     * Declares that the reader evaluates each column with its {@link #findLazyValue}, and buffers rows only by
+     * {@link #collectSlots}. A query may then leave its select items to the reader, which excludes rows first.
+     */
+    default void deferComputations() {}
+
+    /** Returns whether this is a query whose rows are the joined rows of its tables. */
+    default boolean isMerged() {
+        return false;
+    }
+
+    /** Returns what computes the column at its first use, or null if each produced row holds its value. */
+    default @Nullable LazyValue findLazyValue(int position) {
+        return null;
+    }
 
     /** Declares that the order of the rows does not matter. */
     default void discardOrder() {}

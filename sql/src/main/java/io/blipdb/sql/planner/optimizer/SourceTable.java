@@ -3,6 +3,8 @@ package io.blipdb.sql.planner.optimizer;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.parser.tree.TableName;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One use of a table, view, derived table or common table expression in a FROM clause. */
@@ -12,6 +14,7 @@ public final class SourceTable {
     private final long mask;
     private final long dependencies;
     private final Explanation.Block block;
+    private final List<Integer> correlatedResultSlots = new ArrayList<>();
     private TableName name;
     private @Nullable UpdatableView view;
     private long precedingTables;
@@ -72,6 +75,11 @@ public final class SourceTable {
 
     public long getDependencies() {
         return dependencies;
+    }
+
+    /** Returns the mutable list of the slots whose rows are valid for one row of the tables that this one reads. */
+    public List<Integer> getCorrelatedResultSlots() {
+        return correlatedResultSlots;
     }
 
     public Explanation.Block getBlock() {

@@ -63,7 +63,8 @@ public final class StoredRelation implements Relation {
                 primaryKey,
                 uniqueKey,
                 multipleKey,
-                column.isAutoIncrement());
+                column.isAutoIncrement(),
+                false);
         return new ResultColumn(column.name(), column.type(), column.nullable(), origin);
     }
 

@@ -54,7 +54,11 @@ public record TableColumn(SourceTable table, int position) {
 
     public RowValue toValue() {
         RowValue value = table.getRelation().getColumns().get(position).toValue();
-        return table.isOuterJoined() ? new RowValue(value.index(), value.type(), true) : value;
+        return new RowValue(
+                value.index(),
+                value.type(),
+                value.nullable() || table.isOuterJoined(),
+                table.getRelation().findLazyValue(position));
     }
 
     /** Binds {@code DEFAULT(column)}. */

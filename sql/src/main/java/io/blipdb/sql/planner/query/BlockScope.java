@@ -11,6 +11,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -30,6 +31,7 @@ import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.ZeroDates;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -54,6 +56,7 @@ class BlockScope implements Scope {
     private long dependencies;
     private @Nullable TableColumn deferredColumn;
     private BitSet boundSlots = new BitSet();
+    private List<Integer> correlatedResultSlots = new ArrayList<>();
 
     /** The result of a binding step and the {@link Dependencies} that it recorded. */
     record Tracked<T>(T value, long dependencies) {}
@@ -152,6 +155,35 @@ class BlockScope implements Scope {
         return tracked;
     }
 
+    /** Declares that a nested query keeps its {@link CorrelatedRows} in {@code slot} for one row of this block. */
+    final void addCorrelatedResultSlot(int slot) {
+        correlatedResultSlots.add(slot);
+    }
+
+    /** Runs {@code step}, and adds the slots that it declares by {@link #addCorrelatedResultSlot} to {@code slots}. */
+    final <T> T collectCorrelatedResultSlots(Supplier<T> step, List<Integer> slots) {
+        List<Integer> enclosing = correlatedResultSlots;
+        correlatedResultSlots = slots;
+        T value = step.get();
+        correlatedResultSlots = enclosing;
+        return value;
+    }
+
+    /** Each evaluation of the subquery {@code node} is for another row of this block. */
+    private Expression bindSubquery(ExpressionNode node) {
+        List<Integer> slots = new ArrayList<>();
+        Expression subquery = collectCorrelatedResultSlots(() -> subqueries.bindSubquery(node), slots);
+        return slots.isEmpty()
+                ? subquery
+                : Derivation.of(subquery.type())
+                        .withInheritedNullability()
+                        .withCoercibility(subquery.coercibility())
+                        .build(List.of(subquery), (frame, context) -> {
+                            CorrelatedRows.discardRows(slots, frame);
+                            return subquery.evaluate(frame, context);
+                        });
+    }
+
     final Expression bindExpression(ExpressionNode node) {
         Expression expression = createExpressionBinder().bind(node);
         if (expression.variability() == Variability.VOLATILE) {
@@ -200,7 +232,7 @@ class BlockScope implements Scope {
             if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
                 getState().disableRounding(query);
             }
-            Tracked<Expression> tracked = trackDependencies(() -> subqueries.bindSubquery(node));
+            Tracked<Expression> tracked = trackDependencies(() -> bindSubquery(node));
             bound = new Conjunct.Operand(tracked.value, tracked.dependencies);
             boundSubqueries.put(node, bound);
         }

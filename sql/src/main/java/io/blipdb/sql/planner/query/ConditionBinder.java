@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.expression.ImpliedCondition;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -67,8 +68,12 @@ final class ConditionBinder {
             if (implied.size() == alternatives.size()) {
                 // The disjunction has the restriction already, and a second one would count twice in the estimates.
                 Conjunct.Operand condition = scope.bindOperand(new ExpressionNode.Logical(LogicalOperator.OR, implied));
-                conjuncts.add(
-                        new Conjunct(condition.expression(), condition.dependencies(), Restriction.NONE, null, false));
+                conjuncts.add(new Conjunct(
+                        new ImpliedCondition(condition.expression()),
+                        condition.dependencies(),
+                        Restriction.NONE,
+                        null,
+                        false));
             }
         }
     }

@@ -99,8 +99,11 @@ final class FromBinder {
     }
 
     private BoundReference bindTable(Supplier<TableBinder.NamedRelation> binding) {
-        BlockScope.Tracked<TableBinder.NamedRelation> bound = scope.trackDependencies(binding);
+        List<Integer> resultSlots = new ArrayList<>();
+        BlockScope.Tracked<TableBinder.NamedRelation> bound =
+                scope.trackDependencies(() -> scope.collectCorrelatedResultSlots(binding, resultSlots));
         SourceTable table = createTable(bound.value(), bound.dependencies());
+        table.getCorrelatedResultSlots().addAll(resultSlots);
         JoinGroup group = new JoinGroup();
         group.tables().add(table);
         return new BoundReference(group, Namespace.of(table));

@@ -26,10 +26,12 @@ import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.SetRelation;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the queries of one statement. It knows which blocks are being bound, and so which of them are correlated. */
@@ -39,6 +41,20 @@ public final class QueryBinder {
 
     private final PlanningState state;
     private final List<BlockScope> activeScopes = new ArrayList<>();
+
+    /** The indexes of the active scopes whose rows the current {@link #trackCorrelation} has read. */
+    private BitSet rowScopeIndexes = new BitSet();
+
+    /** Likewise for what can change within one row of a scope: a variable, or the iteration of a recursion. */
+    private BitSet stateScopeIndexes = new BitSet();
+
+    /**
+     * The result of a binding step.
+     *
+     * @param rowScope the innermost enclosing scope whose row it reads; null if there is none, or if it also reads
+     *     something that changes within that row
+     */
+    record Correlated<T>(T value, @Nullable BlockScope rowScope) {}
 
     /** The operands of a chain of UNION; the first {@code distinctCount} of them have their duplicates removed. */
     record UnionChain(List<QueryBody> operands, int distinctCount) {
@@ -168,9 +184,25 @@ public final class QueryBinder {
     /** Records a use of {@code dependencies} of {@code owner}, which correlates every block that is nested in it. */
     void markDependencies(BlockScope owner, long dependencies) {
         owner.addDependencies(dependencies);
-        for (int index = activeScopes.size() - 1; !activeScopes.get(index).equals(owner); index--) {
-            activeScopes.get(index).addDependencies(Dependencies.OUTER);
+        int index = activeScopes.size() - 1;
+        while (!activeScopes.get(index).equals(owner)) {
+            activeScopes.get(index--).addDependencies(Dependencies.OUTER);
         }
+        boolean readsRow = (dependencies & (Dependencies.TABLES | Dependencies.COMPUTED)) != 0;
+        (readsRow ? rowScopeIndexes : stateScopeIndexes).set(index);
+    }
+
+    <T> Correlated<T> trackCorrelation(Supplier<T> step) {
+        BitSet enclosingRowIndexes = rowScopeIndexes;
+        BitSet enclosingStateIndexes = stateScopeIndexes;
+        rowScopeIndexes = new BitSet();
+        stateScopeIndexes = new BitSet();
+        T value = step.get();
+        int rowIndex = rowScopeIndexes.previousSetBit(activeScopes.size() - 1);
+        boolean readsState = stateScopeIndexes.previousSetBit(activeScopes.size() - 1) >= 0;
+        rowScopeIndexes.or(enclosingRowIndexes);
+        stateScopeIndexes.or(enclosingStateIndexes);
+        return new Correlated<>(value, rowIndex < 0 || readsState ? null : activeScopes.get(rowIndex));
     }
 
     void markVolatile() {

@@ -59,6 +59,9 @@ final class SelectBinder {
         items.setKeepsBranchScales(scope.getState().isClientBlock(select)
                 && !select.distinct()
                 && select.groupBy().isEmpty());
+        if (scope.getState().isClientBlock(select)) {
+            items.getNodes().forEach(scope.getState().getContext().getParameterDerivation()::markSelectItem);
+        }
         scope.bindItems(
                 scope.getState().roundsResultsOf(select), scope.getState().isDerivedTable(select));
         scope.setClause(Clause.HAVING);

@@ -149,10 +149,14 @@ final class SelectList {
                 names.get(outputs.size()),
                 expression.type(),
                 expression.nullable(),
-                describeOrigin(nodes.get(outputs.size())));
+                // A column is computed if it is a key of ROLLUP.
+                (bound.dependencies() & Dependencies.COMPUTED) == 0 ? describeOrigin(nodes.get(outputs.size())) : null);
         boolean isDeterministic = (bound.dependencies() & (Dependencies.COMPUTED | Dependencies.VOLATILE)) == 0;
         outputs.add(new OutputColumn(
-                new RelationColumn(description, slot), expression, isDeterministic ? inputColumns : null));
+                new RelationColumn(description, slot),
+                expression,
+                isDeterministic ? inputColumns : null,
+                ExpressionNodes.containsMatch(nodes.get(outputs.size()), SubqueryBinder::isSubquery)));
     }
 
     private ResultColumn.@Nullable Origin describeOrigin(ExpressionNode node) {
@@ -167,7 +171,8 @@ final class SelectList {
                 column.table().getRelation().getColumns().get(column.position()).slot();
         String derivedTableName = scope.getState().getExtremumOutputSlots().get(slot) ? alias : "";
         return origin == null
-                ? new ResultColumn.Origin("", alias, derivedTableName, column.getName(), false, false, false, false)
+                ? new ResultColumn.Origin(
+                        "", alias, derivedTableName, column.getName(), false, false, false, false, false)
                 : new ResultColumn.Origin(
                         origin.databaseName(),
                         alias,
@@ -176,7 +181,8 @@ final class SelectList {
                         origin.primaryKey(),
                         origin.uniqueKey(),
                         origin.multipleKey(),
-                        origin.autoIncrement());
+                        origin.autoIncrement(),
+                        column.table().getRelation().isMerged());
     }
 
     /** Returns the index of the item that an ORDER BY or GROUP BY {@code key} denotes by position or name, or -1. */

@@ -17,6 +17,7 @@ import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.VirtualTable;
+import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.LockingClause;
@@ -216,12 +217,14 @@ final class TableBinder {
     }
 
     /**
-     * Binds a query. One with RAND() or a side effect is evaluated as written, and only once unless it is correlated.
+     * Binds a query. One with RAND() or a side effect is evaluated as written, once, or once for each outer row if it is correlated.
      * So is one that breaks ties, except that conditions on constants reach into it unless it {@code isShared}.
      */
     private Relation materializeIfUnrepeatable(Supplier<Relation> binding, int resultSlot, boolean isShared) {
         int precedingBlockCount = state.getBlockCount();
-        BlockScope.Tracked<Relation> bound = scope.trackDependencies(binding);
+        QueryBinder.Correlated<BlockScope.Tracked<Relation>> correlated =
+                scope.getQueryBinder().trackCorrelation(() -> scope.trackDependencies(binding));
+        BlockScope.Tracked<Relation> bound = correlated.value();
         Relation query = bound.value();
         boolean breaksTies = bound.dependencies() == Dependencies.NONE && query.dependsOnRowOrder();
         if (!breaksTies && query.dependsOnRowOrder()) {
@@ -231,17 +234,19 @@ final class TableBinder {
             return new MaterializedRelation(state, query);
         }
         if (!breaksTies && (bound.dependencies() & Dependencies.VOLATILE) == 0) {
+            query.deferComputations();
             return query;
         }
         IntStream.range(0, query.getColumns().size()).forEach(query::markColumnRead);
         Plan plan = query.planAccess(List.of());
-        return new ComputedRelation(
-                query.getColumns(),
-                plan.rowCount(),
-                () -> Dependencies.isSubset(bound.dependencies(), Dependencies.VOLATILE)
-                        ? HashLookup.ofAllRows(plan.buildSource(), query.getValues(), resultSlot)
-                        : plan.buildSource(),
-                query::addDeterminedColumns);
+        Supplier<RowSource> builder = plan::buildSource;
+        if (Dependencies.isSubset(bound.dependencies(), Dependencies.VOLATILE)) {
+            builder = () -> HashLookup.ofAllRows(plan.buildSource(), query.getValues(), resultSlot);
+        } else if (correlated.rowScope() != null) {
+            correlated.rowScope().addCorrelatedResultSlot(resultSlot);
+            builder = () -> new CorrelatedRows(plan.buildSource(), FrameSlots.ofColumns(query.getValues()), resultSlot);
+        }
+        return new ComputedRelation(query.getColumns(), plan.rowCount(), builder, query::addDeterminedColumns);
     }
 
     private static List<String> getColumnNames(Relation relation) {

@@ -137,7 +137,7 @@ final class DuplicateUpdateScope implements Scope {
     }
 
     private void planSource(Query query, List<ColumnReference> extraColumns) {
-        ExecutableStatement plan = QueryPlanner.planQuery(addSelectItems(query, extraColumns), context);
+        ExecutableStatement plan = QueryPlanner.planCountedQuery(addSelectItems(query, extraColumns), context);
         if (plan.getResultColumns().size() != listedColumns.size() + extraColumns.size()) {
             throw new SqlException(ErrorCode.WRONG_VALUE_COUNT_ON_ROW, 1);
         }

@@ -25,6 +25,9 @@ public interface CommandContext extends StatementContext {
 
     TableLocks getTableLocks();
 
+    /** Precedes an effect that cannot be undone. The statement may still be restarted here, but not afterwards. */
+    void preventRepetition();
+
     /** Blocks for {@code duration}, or throws if the statement is killed. */
     void sleepInterruptibly(Duration duration);
 

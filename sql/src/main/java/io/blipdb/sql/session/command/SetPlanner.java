@@ -50,7 +50,7 @@ final class SetPlanner {
                 assignments.get(i).prepareChange(values.get(i), context, changes);
             }
             if (!changes.global().isEmpty()) {
-                context.requireWorkerThread();
+                context.preventRepetition();
                 context.getGlobalVariables().assignValues(changes.global());
             }
             context.getState().invalidatePlanningSettings();

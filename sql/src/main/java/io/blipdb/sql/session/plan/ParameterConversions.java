@@ -5,10 +5,12 @@ import io.blipdb.sql.expression.DeferredValue;
 import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.IrregularDate;
@@ -19,12 +21,15 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
 
-/** Converts parameters to their derived types. As in MySQL, a string is converted, and a number keeps its own type. */
+/** Converts parameters to their derived types. As in MySQL, a string is converted, and a number stays a number unless it stands for a date or time. */
 final class ParameterConversions {
     private static final BigDecimal MAX_ROW_COUNT = BigDecimal.valueOf(Long.MAX_VALUE);
 
     /** No column can hold a nanosecond. */
     private static final LocalDateTime UNMATCHED_DATETIME = LocalDateTime.of(1, 1, 1, 0, 0, 0, 1);
+
+    /** A number with more than eight digits has a time of day. */
+    private static final double MIN_DATETIME_NUMBER = 1e8;
 
     private static final SqlType DIVIDEND_TYPE = SqlType.WIDEST_DECIMAL.withoutPadding();
 
@@ -46,18 +51,47 @@ final class ParameterConversions {
                 }
                 yield isExactNumber(type) ? toExactNumber(text, derived) : text;
             }
-            case OPERAND, DIVIDEND ->
-                type.isNumeric() && type.family() != TypeFamily.DOUBLE
-                        ? toExactNumber(text, derived)
-                        : deferConversion(text, type);
+            case TEXT_RESULT -> type.isNumeric() && isNumber(text) ? convertOperand(text, derived) : text;
+            case OPERAND, DIVIDEND -> convertOperand(text, derived);
         };
     }
 
+    private static Object convertOperand(String text, DerivedType derived) {
+        SqlType type = derived.type();
+        return type.isNumeric() && type.family() != TypeFamily.DOUBLE
+                ? toExactNumber(text, derived)
+                : deferConversion(text, type);
+    }
+
+    private static boolean isNumber(String text) {
+        NumericPrefix prefix = NumericPrefix.parseNumber(text);
+        return prefix.isPresent() && prefix.isComplete();
+    }
+
+    /** Converts a number that a conditional mixes with dates or times. Any other keeps its value. */
+    static Object convertNumber(Number number, DerivedType derived) {
+        SqlType type = derived.type();
+        if (derived.usage() != Usage.OPERAND || !type.isTemporal()) {
+            return number instanceof BigDecimal decimal ? convertDecimal(decimal, derived) : number;
+        }
+        boolean needsDateTime =
+                type.kind() == TypeKind.TIMESTAMP || (type.hasDate() && number.doubleValue() >= MIN_DATETIME_NUMBER);
+        SqlType target = needsDateTime ? SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE) : type;
+        if (type.hasDate() && number.doubleValue() == 0) {
+            return new DeferredValue(SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE), _ -> ZeroDates.DATETIME);
+        }
+        if (type.hasDate() && hasZeroPart(number.toString())) {
+            return number;
+        }
+        SqlType source = Values.inferType(number, Collation.BINARY);
+        return new DeferredValue(target, context -> Conversions.convert(number, source, target, context));
+    }
+
     /** An unsigned integer above 2^63 - 1 arrives as a decimal too. As a row count it means all rows. */
-    static Object convertDecimal(BigDecimal number, DerivedType derived) {
+    private static Object convertDecimal(BigDecimal number, DerivedType derived) {
         return switch (derived.usage()) {
             case ROW_COUNT -> number.compareTo(MAX_ROW_COUNT) > 0 ? Long.MAX_VALUE : number;
-            case OPERAND ->
+            case OPERAND, TEXT_RESULT ->
                 needsUnsignedType(number, derived.type())
                         ? new DeferredValue(SqlType.BIGINT_UNSIGNED, _ -> number.longValue())
                         : number;

@@ -15,7 +15,6 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
 import java.lang.ref.WeakReference;
-import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -203,8 +202,8 @@ public final class PreparedStatement implements AutoCloseable {
                                     .clientCharacterSet()
                             : request.state().getPlanningSettings().collation().getCharacterSet();
                     convertedParameters[i] = ParameterConversions.convertString(text, characterSet, targets.get(i));
-                } else if (parameters[i] instanceof BigDecimal number) {
-                    convertedParameters[i] = ParameterConversions.convertDecimal(number, targets.get(i));
+                } else if (parameters[i] instanceof Number number) {
+                    convertedParameters[i] = ParameterConversions.convertNumber(number, targets.get(i));
                 }
             }
         }

@@ -1,0 +1,226 @@
+package io.blipdb.testkit.differential;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries and parameters whose results on one node are compared with those of a real MySQL 8.4. */
+@Timeout(300)
+class QueryComparisonTest {
+    /** The ids 0 to 999, in ten events. */
+    private static final String ENTRIES = """
+            CREATE TABLE entry (id INT PRIMARY KEY, event_id INT, KEY (event_id));
+            INSERT INTO entry WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < 999)
+                SELECT id, id % 10 FROM ids;
+            CREATE TABLE event (id INT PRIMARY KEY);
+            INSERT INTO event SELECT DISTINCT event_id FROM entry;
+            """;
+
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT seat FROM item_view WHERE kind = 'valid'",
+                "SELECT COUNT(*) FROM item_view",
+                "SELECT free FROM (SELECT *, capacity - sold AS free FROM item) d WHERE capacity >= sold"
+            })
+    void viewComputesOnlyTheRowsAndColumnsThatAreRead(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE item (kind VARCHAR(10), body TEXT, capacity INT UNSIGNED, sold INT UNSIGNED);
+                CREATE VIEW item_view AS SELECT kind, body->>'$.seat' AS seat FROM item;
+                INSERT INTO item VALUES ('valid', '{"seat": 7}', 10, 5), ('other', 'plain text', 0, 2);
+                """ + query);
+    }
+
+    @Test
+    void operandOfADisjunctionIsEvaluatedOnlyAfterItsGuard() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE setting_kind (id INT PRIMARY KEY, kind VARCHAR(5));
+                CREATE TABLE setting (id INT PRIMARY KEY, body VARCHAR(20));
+                INSERT INTO setting_kind VALUES (1, 'json'), (2, 'text');
+                INSERT INTO setting VALUES (1, '[2]'), (2, 'abc');
+                SELECT s.id FROM setting_kind k JOIN setting s ON s.id = k.id
+                WHERE (k.kind = 'json' AND JSON_EXTRACT(s.body, '$[0]') > 1) OR (k.kind = 'text' AND s.body = 'abc')
+                ORDER BY s.id""");
+    }
+
+    @Test
+    void foundRowsCountsBeyondTheSelectLimit() throws Exception {
+        servers.assertSameResult(
+                ENTRIES + "SET sql_select_limit = 20; SELECT SQL_CALC_FOUND_ROWS id FROM entry; SELECT FOUND_ROWS()");
+    }
+
+    @Test
+    void restartedStatementAssignsAGlobalVariableOnce() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript(ENTRIES + "SET GLOBAL long_query_time = 100; BEGIN; SELECT id FROM event");
+            connector.openSession().executeScript("UPDATE entry SET event_id = 5 WHERE id = 1");
+            return session.executeScript("""
+                    SET GLOBAL long_query_time = @@global.long_query_time + (SELECT event_id FROM entry WHERE id = 1 FOR UPDATE);
+                    SELECT @@global.long_query_time""");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    IF(price > 0, ?, price) | free
+                    COALESCE(?, details)    | [1,2]
+                    """)
+    void textParameterOfAConditionalIsReturnedAsItIs(String expression, String value) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (price DECIMAL(5, 2), details JSON);
+                INSERT INTO seat VALUES (1, NULL);
+                PREPARE read_seat FROM 'SELECT CONCAT(%s) FROM seat';
+                SET @value = '%s';
+                EXECUTE read_seat USING @value""".formatted(expression, value));
+    }
+
+    @Test
+    void numberParameterBesideADateIsADate() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE ticket (day DATE);
+                INSERT INTO ticket VALUES (NULL);
+                PREPARE read_day FROM 'SELECT COALESCE(?, day) FROM ticket';
+                SET @day = 20240105;
+                EXECUTE read_day USING @day""");
+    }
+
+    @Test
+    void emptyParameterOfAnOptionalFilterIsNotConverted() throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                PREPARE move_entries FROM "UPDATE entry SET event_id = 0 WHERE ? = '' OR id = ?";
+                SET @id = '';
+                EXECUTE move_entries USING @id, @id""");
+    }
+
+    @Test
+    void literalWithAnIntroducerNamesItsColumn() throws Exception {
+        servers.assertSameResult("""
+                SET CHARACTER SET latin1;
+                CREATE TABLE label AS SELECT _latin1'é';
+                CREATE VIEW label_view AS SELECT CONCAT(_latin1'é', 'a');
+                SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() ORDER BY table_name""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT details FROM seat_view", "SELECT state FROM seat GROUP BY state WITH ROLLUP LIMIT 1"})
+    void driverReturnsTheClassThatItReturnsForMySql(String query) throws Exception {
+        servers.assertSameResult("mariadb", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE seat (state TINYINT(1), details JSON);
+                    INSERT INTO seat VALUES (3, '[1]');
+                    CREATE VIEW seat_view AS SELECT details FROM seat""");
+            try (Statement statement = session.connection().createStatement();
+                    ResultSet rows = statement.executeQuery(query)) {
+                rows.next();
+                return rows.getObject(1).getClass().getSimpleName();
+            }
+        });
+    }
+
+    @Test
+    void queryTimeoutOfACursorIsReportedAsATimeout() throws Exception {
+        servers.assertSameResult("mysql", "useCursorFetch=true&defaultFetchSize=2", connector -> {
+            var session = connector.openSession();
+            session.executeScript(ENTRIES + "DO 1");
+            try (var query = session.connection().prepareStatement("SELECT id, SLEEP(3) FROM event")) {
+                query.setQueryTimeout(1);
+                ResultSet rows = query.executeQuery();
+                return "a row: " + rows.next();
+            } catch (SQLException error) {
+                return error.getClass().getSimpleName() + session.executeStatement("SELECT COUNT(*) FROM event");
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT SQL_CALC_FOUND_ROWS id INTO @id FROM entry LIMIT 1",
+                "SELECT id INTO @id FROM entry LIMIT 2, 1",
+                "REPLACE INTO event SELECT SQL_CALC_FOUND_ROWS id FROM entry LIMIT 2"
+            })
+    void queryWithoutAResultSetSetsFoundRows(String query) throws Exception {
+        servers.assertSameResult(ENTRIES + query + "; SELECT FOUND_ROWS()");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            IF(price > 0, ?, price)                      | 'free'
+            CASE WHEN price = 0 THEN ? ELSE price END    | 'free'
+            UPPER(IF(price > 0, ?, id))                  | 'free'
+            IF(price > 0, ?, id)                         | '007'
+            JSON_ARRAY(COALESCE(?, details))             | '[1,2]'
+            JSON_UNQUOTE(COALESCE(?, details))           | '[1,2]'
+            CONCAT(COALESCE(?, day))                     | 20240105123000
+            CONCAT(COALESCE(?, day))                     | 20241305
+            CONCAT(COALESCE(?, duration))                | 1230
+            """)
+    void parameterOfAConditionalIsConvertedForItsReader(String expression, String value) throws Exception {
+        servers.assertSameResult(
+                "mariadb", "", connector -> connector.openSession().executeScript("""
+                CREATE TABLE seat (id INT, price DECIMAL(5, 2), details JSON, day DATE, duration TIME);
+                INSERT INTO seat (id, price) VALUES (1, 1);
+                PREPARE read_seat FROM 'SELECT CONCAT(%s) FROM seat';
+                SET @value = %s;
+                EXECUTE read_seat USING @value""".formatted(expression, value)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "? = '' OR id = ? OR event_id = ?",
+                "? = 'x' OR id = ? OR event_id = ?",
+                "? = '' OR id > ? AND id < ?"
+            })
+    void invalidOperandOfADisjunctionFailsOnlyIfARowEvaluatesIt(String condition) throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                PREPARE delete_entries FROM "DELETE FROM entry WHERE %s";
+                SET @id = '';
+                EXECUTE delete_entries USING @id, @id, @id""".formatted(condition));
+    }
+
+    /** Each sample has another size with a probability of 80%, so 100 samples of the right size do not occur. */
+    @Test
+    void correlatedRandomSampleIsDrawnOnceForEachOuterRow() throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                SELECT MAX(5 <> (SELECT COUNT(*) FROM entry WHERE event_id = outer_entry.event_id AND id IN (
+                    SELECT id FROM (
+                        SELECT id FROM entry WHERE event_id = outer_entry.event_id ORDER BY RAND() LIMIT 5) sampled)))
+                FROM entry outer_entry WHERE outer_entry.id < 100""");
+    }
+
+    /** A sample that is reused for another outer row has one distinct value, and one that is drawn again another size. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT STRAIGHT_JOIN COUNT(s.id) FROM event e JOIN entry x ON x.event_id = e.id JOIN LATERAL (%s) s ON s.id = x.id GROUP BY e.id",
+                "SELECT (WITH s AS (%s) SELECT COUNT(*) FROM s a JOIN s b USING (id)) FROM event e",
+                "SELECT COUNT(DISTINCT s.id) > 5 FROM (SELECT event_id AS id FROM entry WHERE event_id = 3 LIMIT 100) e, LATERAL (%s) s",
+                "SELECT COUNT(DISTINCT (SELECT SUM(id) FROM (%s) s)) > 1 FROM (SELECT event_id AS id FROM entry WHERE event_id = 3 LIMIT 100) e"
+            })
+    void eachOuterRowHasOneSampleOfItsOwn(String query) throws Exception {
+        servers.assertSameResult(
+                ENTRIES + query.formatted("SELECT id FROM entry WHERE event_id = e.id ORDER BY RAND() LIMIT 5"));
+    }
+}
