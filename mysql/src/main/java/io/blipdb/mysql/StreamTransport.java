@@ -72,7 +72,7 @@ final class StreamTransport implements Transport {
         connection = new Connection(this, endpoint.getLoop(), connectionId);
         session = connection.getOutput().getSession();
         session.getMigration().allowMoves();
-        session.getMigration().setStream(endpoint.getId(), id);
+        session.getMigration().setStream(endpoint.getId(), id, () -> isEnded ? isMoving : endpoint.isFenced(id));
         exporter = new SessionExporter(connection, endpoint.getSigner(), address);
     }
 
@@ -94,6 +94,7 @@ final class StreamTransport implements Transport {
     }
 
     void resumeSession(ResumedSession resumed) {
+        session.getMigration().setResuming(true);
         endpoint.getLoop().addConnection(connection);
         SessionResumer started = new SessionResumer(connection, resumed, result -> finishResumption(resumed, result));
         resumer = started;
@@ -319,6 +320,7 @@ final class StreamTransport implements Transport {
                 deferredInput = null;
                 connection.receiveInput(request);
             }
+            session.getMigration().setResuming(false);
         }
     }
 

@@ -10,21 +10,26 @@ import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.session.SessionRegistry.KillOutcome;
 import io.blipdb.sql.session.SessionRegistry.KillRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Extends KILL and the uniqueness of connection ids to the other nodes of the view. Thread-safe. */
 final class PeerSessions implements AutoCloseable {
+    private static final int LOCAL_ID = -1;
     private static final long RESEND_INTERVAL_MILLIS = 100;
     private static final long RESERVATION_INTERVAL_MILLIS = 1000;
     private static final Duration OUTCOME_RETENTION = Duration.ofMinutes(5);
@@ -36,14 +41,19 @@ final class PeerSessions implements AutoCloseable {
             @Nullable KillOutcome outcome,
             List<Long> openIds) {}
 
-    private record PendingKill(Message message, Set<Integer> silentPeerIds, CompletableFuture<KillOutcome> outcome) {}
+    /** {@code silentNodeIds} may contain {@link #LOCAL_ID}, and {@code localOutcomes} is this node's cache for the KILL. */
+    private record PendingKill(
+            Message message,
+            Set<Integer> silentNodeIds,
+            ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> localOutcomes,
+            CompletableFuture<KillOutcome> outcome) {}
 
     private final SessionRegistry sessions;
     private final PeerMessenger messenger;
     private final Map<Long, PendingKill> pendingKills = new ConcurrentHashMap<>();
 
     /** A request that is sent again must not interrupt a later statement. */
-    private final Cache<Long, CompletableFuture<KillOutcome>> outcomesByRequestId = Caffeine.newBuilder()
+    private final Cache<Long, CompletableFuture<Optional<KillOutcome>>> outcomesByRequestId = Caffeine.newBuilder()
             .expireAfterWrite(OUTCOME_RETENTION)
             .maximumSize(10_000)
             .build();
@@ -74,44 +84,60 @@ final class PeerSessions implements AutoCloseable {
 
     /**
      * Asks every node, because a session that has just moved can be open on two. The future completes with the first
-     * answer of a node that has the connection, or once all others have answered or left the view. Cancelling it ends the
-     * requests.
+     * answer of a node that has the connection, or once all others have answered or left the view. Until then all are asked
+     * again, since the session may move to one that has answered. Cancelling the future ends the requests.
      */
     CompletableFuture<KillOutcome> killSession(KillRequest request) {
-        CompletableFuture<KillOutcome> localOutcome = killLocalSession(request);
-        return localOutcome.isDone() ? askPeers(request, localOutcome.join()) : localOutcome;
-    }
-
-    /**
-     * A router that misses the end of a stream resumes its session on another node. So a routed session counts as killed
-     * only once every node of the view has a notice of that.
-     */
-    private CompletableFuture<KillOutcome> killLocalSession(KillRequest request) {
-        Session target = sessions.findSession(request.connectionId());
-        KillOutcome outcome = sessions.killSession(request);
-        if (outcome != KillOutcome.KILLED
-                || request.queryOnly()
-                || request.isNotice()
-                || target == null
-                || !target.getMigration().isRouted()) {
-            return CompletableFuture.completedFuture(outcome);
-        }
-        KillRequest notice = KillRequest.createNotice(request.connectionId());
-        return askPeers(notice, sessions.killSession(notice)).thenApply(_ -> outcome);
-    }
-
-    private CompletableFuture<KillOutcome> askPeers(KillRequest request, KillOutcome localOutcome) {
         long requestId = ThreadLocalRandom.current().nextLong();
         var kill = new PendingKill(
                 new Message(requestId, request, null, List.of()),
-                Sets.newConcurrentHashSet(messenger.getPeerIds()),
+                Sets.newConcurrentHashSet(listNodeIds()),
+                new ConcurrentHashMap<>(),
                 new CompletableFuture<>());
-        // The timer would report NOT_FOUND for a pending kill without peers, so the local outcome comes first.
-        recordOutcome(kill, localOutcome);
         pendingKills.put(requestId, kill);
         kill.outcome().whenComplete((_, _) -> pendingKills.remove(requestId));
         sendRequests(kill);
         return kill.outcome();
+    }
+
+    /**
+     * A router that misses the end of a stream resumes its session on another node. So a routed session counts as killed
+     * only once every node of the view has a notice of that, and its statement only if it has not been repeated elsewhere.
+     *
+     * @return no outcome while the session is moving
+     */
+    private CompletableFuture<Optional<KillOutcome>> killLocalSession(KillRequest request) {
+        Session target = sessions.findSession(request.connectionId());
+        if (!request.isNotice() && sessions.isAwaitingMove(request, target)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        KillOutcome outcome = sessions.killSession(request);
+        if (outcome != KillOutcome.KILLED
+                || request.isNotice()
+                || target == null
+                || !target.getMigration().isRouted()) {
+            return CompletableFuture.completedFuture(Optional.of(outcome));
+        }
+        return request.queryOnly()
+                ? target.getMigration()
+                        .checkDeparture()
+                        .thenApply(hasLeft -> hasLeft ? Optional.empty() : Optional.of(outcome))
+                : killSession(KillRequest.createNotice(request.connectionId())).thenApply(_ -> Optional.of(outcome));
+    }
+
+    /** Executes the KILL of {@code message}, unless {@code outcomes} shows that it is under way or has found its session. */
+    private void answerRequest(
+            Message message,
+            ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> outcomes,
+            Consumer<KillOutcome> answerHandler) {
+        CompletableFuture<Optional<KillOutcome>> answer =
+                outcomes.computeIfAbsent(message.requestId(), _ -> killLocalSession(requireNonNull(message.request())));
+        answer.thenAccept(outcome -> {
+            if (outcome.orElse(KillOutcome.NOT_FOUND) == KillOutcome.NOT_FOUND) {
+                outcomes.remove(message.requestId(), answer);
+            }
+            outcome.ifPresent(answerHandler);
+        });
     }
 
     @Override
@@ -119,18 +145,41 @@ final class PeerSessions implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    private void sendRequests(PendingKill kill) {
-        kill.silentPeerIds().retainAll(messenger.getPeerIds());
-        kill.silentPeerIds().forEach(peerId -> sendMessage(peerId, kill.message()));
-        recordOutcome(kill, KillOutcome.NOT_FOUND);
+    private List<Integer> listNodeIds() {
+        List<Integer> nodeIds = new ArrayList<>(messenger.getPeerIds());
+        nodeIds.addFirst(LOCAL_ID);
+        return nodeIds;
     }
 
-    private static void recordOutcome(PendingKill kill, KillOutcome outcome) {
-        boolean isDecisive = outcome != KillOutcome.NOT_FOUND
-                && !requireNonNull(kill.message().request()).isNotice();
-        if (isDecisive || kill.silentPeerIds().isEmpty()) {
+    private void sendRequests(PendingKill kill) {
+        List<Integer> nodeIds = listNodeIds();
+        kill.silentNodeIds().retainAll(nodeIds);
+        for (int nodeId : isNotice(kill) ? kill.silentNodeIds() : nodeIds) {
+            if (nodeId == LOCAL_ID) {
+                answerRequest(kill.message(), kill.localOutcomes(), outcome -> recordAnswer(kill, LOCAL_ID, outcome));
+            } else {
+                sendMessage(nodeId, kill.message());
+            }
+        }
+        completeIfAnswered(kill);
+    }
+
+    private static void recordAnswer(PendingKill kill, int nodeId, KillOutcome outcome) {
+        if (outcome != KillOutcome.NOT_FOUND && !isNotice(kill)) {
             kill.outcome().complete(outcome);
         }
+        kill.silentNodeIds().remove(nodeId);
+        completeIfAnswered(kill);
+    }
+
+    private static void completeIfAnswered(PendingKill kill) {
+        if (kill.silentNodeIds().isEmpty()) {
+            kill.outcome().complete(KillOutcome.NOT_FOUND);
+        }
+    }
+
+    private static boolean isNotice(PendingKill kill) {
+        return requireNonNull(kill.message().request()).isNotice();
     }
 
     private void reserveForeignIds() {
@@ -150,14 +199,12 @@ final class PeerSessions implements AutoCloseable {
         KillRequest request = message.request();
         PendingKill kill = pendingKills.get(message.requestId());
         if (request != null) {
-            outcomesByRequestId
-                    .get(message.requestId(), _ -> killLocalSession(request))
-                    .thenAccept(outcome ->
-                            sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
+            answerRequest(
+                    message,
+                    outcomesByRequestId.asMap(),
+                    outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
         } else if (message.outcome() != null && kill != null) {
-            recordOutcome(kill, message.outcome());
-            kill.silentPeerIds().remove(senderId);
-            recordOutcome(kill, KillOutcome.NOT_FOUND);
+            recordAnswer(kill, senderId, message.outcome());
         }
         message.openIds().forEach(sessions::reserveId);
     }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * the settings, which seldom change, the status, and the record of the open transaction. Only the event loop calls it.
  */
 public final class SessionMigration {
+    /** A node that is cut off must still answer KILL QUERY. */
+    private static final long DEPARTURE_BARRIER_TIMEOUT_SECONDS = 1;
+
     private final Session session;
     private final SqlEngine engine;
     private final SessionLocks userLocks;
@@ -37,6 +41,8 @@ public final class SessionMigration {
     private volatile boolean isCopy;
     private long channelId;
     private int streamId;
+    private BooleanSupplier isStreamEnded = () -> false;
+    private volatile boolean isResuming;
     private boolean isMoving;
     private boolean expectsRowLocks;
     private boolean hasResponded;
@@ -64,10 +70,20 @@ public final class SessionMigration {
         isRouted = true;
     }
 
-    /** Names the stream on which the router has attached the session. It must precede the login or import. */
-    public void setStream(long channelId, int streamId) {
+    /**
+     * Names the stream on which the router has attached the session. It must precede the login or import.
+     *
+     * @param isStreamEnded tells whether the router is known to have left the stream
+     */
+    public void setStream(long channelId, int streamId, BooleanSupplier isStreamEnded) {
+        this.isStreamEnded = isStreamEnded;
         this.channelId = channelId;
         this.streamId = streamId;
+    }
+
+    /** Marks the time from the arrival of a moved session until its request in flight has started again. */
+    public void setResuming(boolean isResuming) {
+        this.isResuming = isResuming;
     }
 
     /** Returns whether the settings, the status and a replay can recreate this session on another node. */
@@ -140,7 +156,7 @@ public final class SessionMigration {
     /** Closes a session that may continue on another node without its transaction, and keeps only its named locks. */
     public void closeForResumption() {
         userLocks.prepareMove();
-        engine.getSessions().reserveId(session.getId());
+        engine.getSessions().recordDeparture(session.getId());
         session.close();
     }
 
@@ -253,6 +269,20 @@ public final class SessionMigration {
     /** Any thread may call it. */
     boolean isRouted() {
         return isRouted;
+    }
+
+    /** Any thread may call it. */
+    boolean isResuming() {
+        return isResuming;
+    }
+
+    /** Tells whether the router has left the session's stream, which a paused node learns from a barrier. Thread-safe. */
+    CompletableFuture<Boolean> checkDeparture() {
+        ScheduledExecutorService eventLoop = session.getClient().getEventLoop();
+        return CompletableFuture.supplyAsync(() -> engine.getLocalCatalog().refresh(eventLoop), eventLoop)
+                .thenCompose(barrier -> barrier.thenApply(_ -> true))
+                .completeOnTimeout(false, DEPARTURE_BARRIER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .handleAsync((_, _) -> isStreamEnded.getAsBoolean(), eventLoop);
     }
 
     /** Returns whether the session is between {@link #importCopy} and {@link #promoteCopy}. Any thread may call it. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The open sessions of a node, by connection id. Thread-safe. */
 final class SessionRegistry {
     private static final Duration KILL_RETENTION = Duration.ofMinutes(30);
+    private static final Duration DEPARTURE_RETENTION = Duration.ofSeconds(2);
     private static final int MAX_KILLED_ID_COUNT = 50_000;
 
     /** What a KILL asks for, with what the check of its privilege needs. */
@@ -47,6 +48,12 @@ final class SessionRegistry {
     /** The routed connections that must not resume here, although their router may not know that they were killed. */
     private final Cache<Long, Boolean> killedIds = Caffeine.newBuilder()
             .expireAfterWrite(KILL_RETENTION)
+            .maximumSize(MAX_KILLED_ID_COUNT)
+            .build();
+
+    /** The routed connections that have just left this node, and may not have reached their next one. */
+    private final Cache<Long, Boolean> departedIds = Caffeine.newBuilder()
+            .expireAfterWrite(DEPARTURE_RETENTION)
             .maximumSize(MAX_KILLED_ID_COUNT)
             .build();
 
@@ -130,6 +137,26 @@ final class SessionRegistry {
         return sessions.values();
     }
 
+    void recordDeparture(long id) {
+        ids.reserveId(id);
+        departedIds.put(id, true);
+    }
+
+    /**
+     * Returns whether {@code request} has to wait for the end of a move. A {@code target} that is being resumed may not have
+     * its account yet, and has not begun its statement.
+     */
+    boolean isAwaitingMove(KillRequest request, @Nullable Session target) {
+        if (target == null) {
+            return departedIds.getIfPresent(request.connectionId()) != null && !isKilled(request.connectionId());
+        }
+        return target.getMigration().isResuming() && (request.queryOnly() || !isPermitted(request, target));
+    }
+
+    private static boolean isPermitted(KillRequest request, Session target) {
+        return request.hasSuper() || target.getUserName().equals(request.userName());
+    }
+
     /** Executes KILL on this node. It needs SUPER for the connections of other users. */
     KillOutcome killSession(KillRequest request) {
         if (request.isNotice()) {
@@ -139,7 +166,7 @@ final class SessionRegistry {
         if (target == null) {
             return KillOutcome.NOT_FOUND;
         }
-        if (!target.getUserName().equals(request.userName()) && !request.hasSuper()) {
+        if (!isPermitted(request, target)) {
             return KillOutcome.DENIED;
         }
         target.markStatementKilled();

@@ -13,12 +13,14 @@ import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One routed session, and one fault of its node or route at a chosen moment. */
@@ -296,6 +298,32 @@ class SessionMoveFaultTest {
         assertThat(router.awaitResponse(commit).errorNumber()).isZero();
         assertThat(router.executeRequest(client, "SELECT COUNT(*) FROM job; COMMIT"))
                 .containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KILL QUERY, 1317", "KILL, -1"})
+    void killReachesASessionThatMovesAfterTheRequest(String command, int expectedError) {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        int nodeId = findClientNodeId();
+        SimulatedClient operator = openClientOnAnotherNode(nodeId);
+        router.executeRequest(operator, "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> update =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "UPDATE job SET status = 1");
+        cluster.runFor(Duration.ofMillis(100));
+
+        Runnable resume = ProcessFaults.pauseNode(cluster.getNodes().getNode(nodeId));
+        CompletableFuture<Response> kill =
+                ScriptedRouter.sendCommand(operator, SimulatedClient.COM_QUERY, command + " " + id);
+        for (int millis = 0; millis < 4000 && !update.isDone(); millis++) {
+            cluster.runFor(Duration.ofMillis(1));
+            // The request is repeated by a thread that the simulation does not schedule.
+            LockSupport.parkNanos(2_000_000);
+        }
+        resume.run();
+        assertThat(router.awaitResponse(kill).errorNumber()).as(command).isZero();
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(update).errorNumber()).as("the update").isEqualTo(expectedError);
     }
 
     private SimulatedClient openClientOnAnotherNode(int nodeId) {
