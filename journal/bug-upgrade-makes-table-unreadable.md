@@ -11,11 +11,12 @@ Release 0.1.0 decoded such a literal with U+FFFD. Release 0.2.0 made that an err
 
 The generated columns, defaults, key parts and checks of a table are bound by the old rule, and give the old results. Doing so
 only for unmigrated tables would break them when they are migrated, and rewriting their text would need to know which literals are
-used as text. Queries and views keep the error; the changelog already asks to create older views again.
+used as text. A view of release 0.1.0, which has no stored collation, is bound by the old rule too. Queries and newer views keep the error.
 
 ## Tests
 
-`CollationMigrationTest.binaryLiteralThatIsNotValidTextKeepsItsResult`, whose checksum is that of release 0.1.0.
+`CollationMigrationTest.binaryLiteralThatIsNotValidTextKeepsItsResult`, whose checksum is that of release 0.1.0, and
+`ReleasedDataTest.viewWithABinaryLiteralKeepsItsResult`.
 
 ## Cost
 

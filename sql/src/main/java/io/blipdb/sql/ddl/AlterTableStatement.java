@@ -35,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
 final class AlterTableStatement {
@@ -61,14 +63,26 @@ final class AlterTableStatement {
 
     private static void finishChange(
             SchemaStatement.AlterTable statement, QualifiedName name, SchemaChange change, DefinitionContext context) {
-        Runnable completion = () -> SchemaChanges.finishChange(
-                context.transactions(),
-                change.id(),
-                context.loadProbe(),
-                () -> checkInterruption(context.session().getSession()));
+        Consumer<Runnable> finish = interruptCheck ->
+                SchemaChanges.finishChange(context.transactions(), change.id(), context.loadProbe(), interruptCheck);
+        AtomicBoolean hasStarted = new AtomicBoolean();
+        Runnable completion = () -> {
+            hasStarted.set(true);
+            finish.accept(() -> checkInterruption(context.session().getSession()));
+        };
         for (AlterAction action : statement.actions()) {
             if (action instanceof AlterAction.RequireLock(boolean exclusive)) {
-                context.session().runWithTableLock(name, exclusive, completion);
+                try {
+                    context.session().runWithTableLock(name, exclusive, completion);
+                } catch (SqlException | TransactionException failure) {
+                    if (hasStarted.get()) {
+                        throw failure;
+                    }
+                    // The change is pending already, so it is either cancelled or has an unknown outcome.
+                    finish.accept(() -> {
+                        throw failure;
+                    });
+                }
                 return;
             }
         }

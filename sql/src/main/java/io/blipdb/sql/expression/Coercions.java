@@ -22,7 +22,7 @@ public final class Coercions {
     private Coercions() {}
 
     /** Runs {@code binding} such that a binary literal which is not valid text gets U+FFFD instead of error 3854. */
-    public static Expression bindReplacingInvalidText(Supplier<Expression> binding) {
+    public static <T> T bindReplacingInvalidText(Supplier<T> binding) {
         return ScopedValue.where(REPLACES_INVALID_TEXT, true).call(binding::get);
     }
 

@@ -242,8 +242,9 @@ class DifferentialTest {
                 "deletion_limit",
                 "CREATE TABLE t (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)",
                 "INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL)",
-                "CREATE TABLE bound AS SELECT 9 AS id",
-                "DELETE FROM t WHERE id < (SELECT id FROM bound) ORDER BY id LIMIT 2");
+                "CREATE TABLE tag (id INT, FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE)",
+                "INSERT INTO tag SELECT id FROM t",
+                "DELETE FROM t WHERE id IN (SELECT id FROM tag) ORDER BY id LIMIT 2");
     }
 
     private void compareScript(String databaseName, String... statements) throws IOException {

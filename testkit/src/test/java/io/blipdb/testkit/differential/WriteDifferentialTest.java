@@ -108,4 +108,29 @@ class WriteDifferentialTest {
                 ALTER TABLE t ADD n INT, ADD PRIMARY KEY (n);
                 SELECT n FROM t""");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ORDER BY thread_id, id DESC",
+                "ORDER BY thread_id DESC, id DESC",
+                "WHERE score = 1 ORDER BY thread_id DESC, id DESC"
+            })
+    void deletionRefillsItsLimitOnlyIfMySqlDoesNotSort(String selection) throws Exception {
+        servers.assertSameResult(VENUES + """
+                CREATE TABLE post (thread_id INT, id INT, parent_id INT, score INT, size INT, PRIMARY KEY (thread_id, id),
+                    UNIQUE KEY (id), KEY (score, size),
+                    FOREIGN KEY (parent_id) REFERENCES post (id) ON DELETE CASCADE ON UPDATE CASCADE);
+                INSERT INTO post VALUES (1, 4, NULL, 1, 1), (1, 3, 4, 1, 2), (1, 2, NULL, 1, 3), (1, 1, NULL, 0, 4);
+                DELETE FROM post %s LIMIT 2;
+                SELECT id FROM post ORDER BY id""".formatted(selection));
+    }
+
+    @Test
+    void deletionWithASubqueryOnAnotherTableRefillsItsLimit() throws Exception {
+        servers.assertSameResult(VENUES + """
+                CREATE TABLE t (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE);
+                INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL);
+                DELETE FROM t WHERE id < (SELECT MAX(id) FROM venue) ORDER BY id LIMIT 2""");
+    }
 }

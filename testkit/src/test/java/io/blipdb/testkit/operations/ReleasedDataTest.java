@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,7 +55,6 @@ class ReleasedDataTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "old_view_with_binary_literal_fails", message = "the view.*Cannot convert string")
     void viewWithABinaryLiteralKeepsItsResult() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
             LocalNode node = cluster.getNode("node1");

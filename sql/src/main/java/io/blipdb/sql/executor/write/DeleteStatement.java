@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes.
  *
- * @param refillsLimit whether it has a LIMIT, and reads no other rows than its own, so that it can search again to
+ * @param refillsLimit whether it has a LIMIT, and reads nothing that its cascades update, so that it can search again to
  *     replace those that its cascades have deleted
  */
 public record DeleteStatement(

@@ -14,8 +14,10 @@ import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class PlanningState {
     private final BitSet aggregateOutputSlots = new BitSet();
     private final BitSet extremumOutputSlots = new BitSet();
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
+    private final List<StoredRelation> storedRelations = new ArrayList<>();
     private @Nullable QueryBody clientBlock;
     private double largestJoinRowCount;
     private int frameSize;
@@ -105,6 +108,15 @@ public final class PlanningState {
 
     boolean requiresFixedOrder(Explanation.Block block) {
         return fixedOrderBlockIds.get(block.id());
+    }
+
+    /** Records a base table in the FROM clause of any block. */
+    public void addStoredRelation(StoredRelation relation) {
+        storedRelations.add(relation);
+    }
+
+    public List<StoredRelation> getStoredRelations() {
+        return storedRelations;
     }
 
     public void countTable() {

@@ -12,6 +12,7 @@ import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.JoinGroup;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -111,6 +112,9 @@ final class FromBinder {
 
     private SourceTable createTable(TableBinder.NamedRelation named, long dependencies) {
         scope.getState().countTable();
+        if (named.relation() instanceof StoredRelation stored) {
+            scope.getState().addStoredRelation(stored);
+        }
         if (tables.size() == Dependencies.MAXIMUM_TABLE_COUNT) {
             throw new SqlException(ErrorCode.TOO_MANY_TABLES, Dependencies.MAXIMUM_TABLE_COUNT);
         }

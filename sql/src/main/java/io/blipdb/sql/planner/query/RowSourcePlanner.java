@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ public final class RowSourcePlanner {
     private final Set<SourceTable> targets = new HashSet<>();
     private final Map<String, Conjunct.Operand> computedViewColumns = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private boolean hasViewOrder;
+    private boolean hasVolatileCondition;
 
     /** Whether the statement reads a column. The expressions of a view's definition do not count. */
     private boolean readsColumns;
@@ -121,6 +123,14 @@ public final class RowSourcePlanner {
             return false;
         }
         state.getContext().recordTableName(name, view.view().name());
+        var _ = Environment.bindDefinition(view.view(), () -> addViewDefinition(view, reference));
+        readsColumns = false;
+        presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
+        return true;
+    }
+
+    /** Returns the base table. */
+    private SourceTable addViewDefinition(UpdatableView view, TableReference.NamedTable reference) {
         scope.setDefiningView(view.view());
         TableName baseName =
                 new TableName(view.table().getDatabaseName(), view.table().getName());
@@ -135,9 +145,7 @@ public final class RowSourcePlanner {
             }
         }
         scope.setDefiningView(null);
-        readsColumns = false;
-        presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
-        return true;
+        return from.getTables().getFirst();
     }
 
     private Conjunct.@Nullable Operand findComputedColumn(ExpressionNode.ColumnReference reference) {
@@ -233,16 +241,29 @@ public final class RowSourcePlanner {
         return selectList.getOutputs();
     }
 
-    /** Returns whether anything that is bound so far contains a SELECT. */
-    public boolean hasNestedQuery() {
-        return state.getBlockCount() > 1;
+    /** Returns whether the subqueries of the planned statement give the same results again after writes of {@code isChanged} tables. */
+    public boolean areSubqueriesRepeatable(Predicate<Table> isChanged) {
+        return state.getBlockCount() == 1
+                || (!hasVolatileCondition
+                        && state.getStoredRelations().stream()
+                                .filter(relation -> targets.stream()
+                                        .noneMatch(
+                                                target -> target.getRelation().equals(relation)))
+                                .map(StoredRelation::getTable)
+                                .noneMatch(isChanged));
     }
 
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {
         if (hasViewOrder && limit != null && orderBy.isEmpty()) {
             throw SqlException.unsupported("LIMIT without ORDER BY in a write to a view that has ORDER BY");
         }
-        from.addWhere(where);
+        hasVolatileCondition = (scope.trackDependencies(() -> {
+                                    from.addWhere(where);
+                                    return from;
+                                })
+                                .dependencies()
+                        & Dependencies.VOLATILE)
+                != 0;
         scope.setClause(Clause.ORDER_BY);
         List<SortKey> order = orderBy.stream()
                 .map(item -> new SortKey(scope.bindExpression(item.expression()), item.descending()))

@@ -1,7 +1,9 @@
 package io.blipdb.sql.planner.write;
 
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -10,11 +12,13 @@ import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.executor.write.ReturningClause;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.OrderItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.WriteStatement.Delete;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,28 +45,59 @@ final class DeletePlanner {
                 targets,
                 TargetTables.isJoin(delete.tables()),
                 delete.limit() != null
-                        && !planner.hasNestedQuery()
-                        && isReadWhileDeleting(
-                                delete, targets.getFirst().writer().getTable()),
+                        && refillsLimit(
+                                delete, sources.getFirst(), targets.getFirst().writer(), planner),
                 delete.ignore(),
                 returning);
     }
 
+    /** Returns whether a second search of {@code source} is certain to find the rows that MySQL deletes next. */
+    private static boolean refillsLimit(
+            Delete delete, SourceTable source, TableWriter writer, RowSourcePlanner planner) {
+        Table table = writer.getTable();
+        List<Integer> readPositions = ((StoredRelation) source.getRelation())
+                .listReadColumnNames().stream().map(table::findColumnPosition).toList();
+        return writer.cascadesToItself()
+                && planner.areSubqueriesRepeatable(writer::mayChangeTable)
+                && readPositions.stream().noneMatch(position -> mayBeUpdatedByCascade(table, position))
+                && (delete.orderBy().isEmpty()
+                        || (source.getView() == null && isOrderedWithoutSort(delete, table, readPositions)));
+    }
+
+    private static boolean mayBeUpdatedByCascade(Table table, int position) {
+        Column column = table.getColumns().get(position);
+        return table.getForeignKeys().stream()
+                .filter(key -> key.onDelete() == ForeignKey.Action.SET_NULL
+                        || key.onUpdate() == ForeignKey.Action.SET_NULL
+                        || key.onUpdate() == ForeignKey.Action.CASCADE)
+                .anyMatch(key -> column.isGenerated() || key.columnNames().contains(column.name()));
+    }
+
     /**
-     * Returns whether a second search of {@code table} finds the rows that MySQL deletes next. MySQL applies the LIMIT to a
-     * sort before it deletes a row, and does not select a row because a cascade has updated it.
+     * MySQL applies the LIMIT to a sort before it deletes a row. It needs none for the order of the primary key or its
+     * reverse, unless the condition lets it choose another index.
      */
-    private static boolean isReadWhileDeleting(Delete delete, Table table) {
-        List<Integer> orderPositions = delete.orderBy().stream()
+    private static boolean isOrderedWithoutSort(Delete delete, Table table, List<Integer> readPositions) {
+        List<OrderItem> order = delete.orderBy();
+        Index primary = table.getPrimaryIndex();
+        List<Integer> orderPositions = order.stream()
                 .map(item -> item.expression() instanceof ExpressionNode.ColumnReference column
                         ? table.findColumnPosition(column.name())
                         : -1)
                 .toList();
-        return table.getPrimaryIndex().startsWithColumns(orderPositions)
-                && table.getForeignKeys().stream()
-                        .noneMatch(key -> key.onDelete() == ForeignKey.Action.SET_NULL
-                                || key.onUpdate() == ForeignKey.Action.SET_NULL
-                                || key.onUpdate() == ForeignKey.Action.CASCADE);
+        return primary.startsWithColumns(orderPositions)
+                && IntStream.range(0, order.size())
+                                .mapToObj(index -> order.get(index).descending()
+                                        == primary.parts().get(index).descending())
+                                .distinct()
+                                .count()
+                        == 1
+                && (delete.where() == null
+                        || table.getIndexes().stream()
+                                .filter(index -> !index.isPrimary())
+                                .map(index -> index.parts().getFirst().columnPosition())
+                                .noneMatch(position -> readPositions.contains(position)
+                                        || table.getColumns().get(position).isGenerated()));
     }
 
     private static List<SourceTable> resolveTargets(Delete delete, List<SourceTable> tables, PlanningContext context) {

@@ -74,6 +74,11 @@ public final class TableWriter {
         return writers.isCascadeTarget(table);
     }
 
+    /** Returns whether {@code other} is the statement's target, or a table that its cascades can change. */
+    public boolean mayChangeTable(Table other) {
+        return writers.containsTable(other);
+    }
+
     /** Returns whether an index, or a schema change in progress, needs the value of a changed column. */
     public boolean observesColumn(int position) {
         return table.getIndexes().stream()

@@ -48,6 +48,10 @@ public final class TableWriters {
         return cascadeTargets.contains(table);
     }
 
+    boolean containsTable(Table table) {
+        return writers.containsKey(table.getQualifiedName());
+    }
+
     TableWriter getWriter(Table table) {
         return requireNonNull(writers.get(table.getQualifiedName()));
     }

@@ -1,0 +1,12 @@
+# An upsert can choose another of two conflicting rows than InnoDB
+
+Found by an independent test of the SQL layer. After `CREATE UNIQUE INDEX` on a `NOT NULL` column, an upsert that conflicts in that key and in an
+older, nullable one updates the new key's row. MySQL 8.4 updates the older key's row.
+
+**Cause:** keys are tried in the order of the table's definition. InnoDB appends a key that is added in place to its cached copy of the table.
+
+**Why it is open:** MySQL's choice is not stable. The same statement on the same table updated the other row, the one that BlipDB chooses, after a
+restart of the server, and also after an instant `ADD COLUMN`. Storing the order of creation would agree with MySQL only until then, and would
+make two tables with equal definitions behave differently.
+
+**Test:** `DifferentialTest.upsertTriesAnAddedUniqueKeyLast`, an expected failure.
