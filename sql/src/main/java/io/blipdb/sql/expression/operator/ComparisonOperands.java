@@ -131,7 +131,7 @@ public final class ComparisonOperands {
                             && !(rejectsInvalid
                                     && !ignoresSqlMode
                                     && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
-                        return Conversions.fromDateTime(parsed.value(), comparisonType, context);
+                        return Conversions.fromDateTime(parsed.value(), value, comparisonType, context);
                     }
                     IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
                     if (irregular != null && (ignoresSqlMode || irregular.isAllowed(context))) {

@@ -6,7 +6,6 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import java.time.LocalDateTime;
@@ -37,7 +36,7 @@ public final class Conversions {
             case TIME -> TemporalConversions.toTime(value, source, context);
             case DATE, DATETIME, TIMESTAMP -> {
                 LocalDateTime dateTime = TemporalConversions.toDateTime(value, source, context);
-                yield dateTime == null ? null : fromDateTime(dateTime, target, context);
+                yield dateTime == null ? null : fromDateTime(dateTime, value, target, context);
             }
             case JSON -> toJsonScalar(value, source, context);
         };
@@ -51,9 +50,15 @@ public final class Conversions {
 
     /** Converts {@code dateTime} to the representation of DATE, DATETIME or TIMESTAMP. */
     public static Object fromDateTime(LocalDateTime dateTime, SqlType target, ConversionContext context) {
+        return fromDateTime(dateTime, dateTime, target, context);
+    }
+
+    /** {@code dateTime} was parsed from {@code origin}, whose offset can decide an ambiguous TIMESTAMP. */
+    public static Object fromDateTime(
+            LocalDateTime dateTime, Object origin, SqlType target, ConversionContext context) {
         return switch (target.kind()) {
             case DATE -> dateTime.toLocalDate();
-            case TIMESTAMP -> Temporals.toInstant(dateTime, context.getTimeZone());
+            case TIMESTAMP -> LocalTimes.toInstant(dateTime, origin, context);
             default -> dateTime;
         };
     }

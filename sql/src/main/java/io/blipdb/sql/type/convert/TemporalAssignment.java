@@ -116,7 +116,7 @@ final class TemporalAssignment {
         if (zone.getRules().getValidOffsets(localTime).isEmpty()) {
             reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
         }
-        return checkRange(assigned, Temporals.toInstant(localTime, zone));
+        return checkRange(assigned, LocalTimes.toInstant(localTime, assigned.value(), assigned.context()));
     }
 
     private static Instant checkRange(AssignedValue assigned, Instant instant) {
