@@ -12,6 +12,7 @@ import io.blipdb.sql.testing.TestDatabase;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,7 @@ class LockedAlterationTest {
 
     private final TestDatabase database = new TestDatabase();
     private volatile @Nullable RuntimeException lockFailure;
+    private final AtomicReference<Runnable> actionBeforeLock = new AtomicReference<>(() -> {});
     private SqlEngine engine;
     private TestConnection client;
 
@@ -64,8 +66,25 @@ class LockedAlterationTest {
         assertThatThrownBy(() -> client.execute(ALTERATION)).hasMessage("The connection is closed");
     }
 
+    @Test
+    void changeThatHasEndedTakesNoLock() {
+        try (TestConnection holder = new TestConnection(engine)) {
+            holder.logIn("root", "", "test");
+            actionBeforeLock.set(() -> holder.execute("DROP TABLE t; CREATE TABLE t (id INT); LOCK TABLES t WRITE"));
+
+            assertThat(client.getErrorNumber("ALTER TABLE t ADD INDEX (n), LOCK = EXCLUSIVE"))
+                    .isEqualTo(1317);
+
+            holder.execute("INSERT INTO t VALUES (1)");
+        }
+    }
+
     /** Every edit of the catalog asks for the cluster version, including the one that takes the table lock. */
     private boolean failTableLock() {
+        if (StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("runWithTableLock")))) {
+            actionBeforeLock.getAndSet(() -> {}).run();
+        }
         RuntimeException failure = lockFailure;
         if (failure != null
                 && StackWalker.getInstance()

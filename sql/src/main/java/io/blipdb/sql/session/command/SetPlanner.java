@@ -2,8 +2,10 @@ package io.blipdb.sql.session.command;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Stopwatch;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -23,12 +25,15 @@ import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.TypedValue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Plans SET. As in MySQL, all values are evaluated and validated before the first variable changes. */
 final class SetPlanner {
+    private static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
+
     /** Validates the value of one item, and adds what assigns it to {@code changes}. */
     private interface Assignment {
         void prepareChange(TypedValue value, CommandContext context, Changes changes);
@@ -51,11 +56,28 @@ final class SetPlanner {
             }
             if (!changes.global().isEmpty()) {
                 context.preventRepetition();
-                context.getGlobalVariables().assignValues(changes.global());
+                assignGlobalValues(changes, context);
             }
             context.getState().invalidatePlanningSettings();
             changes.session().forEach(Runnable::run);
         });
+    }
+
+    /** As in MySQL, turning {@code read_only} on waits for the schema changes that are running. */
+    private static void assignGlobalValues(Changes changes, CommandContext context) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
+            try {
+                context.getGlobalVariables().assignValues(changes.global());
+                return;
+            } catch (PendingChangeException _) {
+                if (stopwatch.elapsed().toSeconds()
+                        >= context.getState().getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT)) {
+                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+                }
+                context.sleepInterruptibly(PENDING_CHANGE_POLL_INTERVAL);
+            }
+        }
     }
 
     private static ExpressionNode getValueExpression(SetItem item) {

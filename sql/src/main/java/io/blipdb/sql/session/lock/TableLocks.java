@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -137,34 +138,44 @@ public final class TableLocks {
 
     /**
      * Runs {@code action} under a lock on a table whose pending change this session has started. That change keeps other
-     * sessions from locking the table, so two statements cannot wait for each other's shared lock.
+     * sessions from locking the table, so two statements cannot wait for each other's shared lock. If it has ended on
+     * another node, {@code action} runs without the lock.
      */
     public void runWithLock(TableUse use, Runnable action) {
         SessionLocks owner = ownerFactory.get();
         List<String> rowNames = List.of(getRowName(use));
+        BooleanSupplier attempt =
+                () -> service.tryAcquireLocks(rowNames, owner, rowWriter -> commitLockOfChange(use, rowWriter));
         try {
-            if (!rows.holdsLock(getRowName(new TableUse(use.table(), true)))) {
-                owner.acquireLocks(
-                        rowNames,
-                        () -> service.tryAcquireLocks(
-                                rowNames,
-                                owner,
-                                rowWriter -> catalogs.executeEdit(editor -> {
-                                    editor.getTables().stream()
-                                            .filter(table ->
-                                                    table.getQualifiedName().equals(use.table()))
-                                            .forEach(editor::fenceWriters);
-                                    rowWriter.accept(editor.getTransaction());
-                                    return true;
-                                })),
-                        () -> true,
-                        Duration.ofSeconds(-1),
-                        Uninterruptibles::sleepUninterruptibly);
+            while (!rows.holdsLock(getRowName(new TableUse(use.table(), true)))
+                    && !owner.acquireLocks(
+                            rowNames, attempt, () -> true, Duration.ZERO, Uninterruptibles::sleepUninterruptibly)
+                    && catalogs.manager()
+                            .executeBlocking(transaction ->
+                                    isChanging(use, catalogs.cache().getCatalog(transaction)))) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
             }
             action.run();
         } finally {
             owner.abandonLocks();
         }
+    }
+
+    private boolean commitLockOfChange(TableUse use, Consumer<Transaction> rowWriter) {
+        return catalogs.executeEdit(editor -> {
+            Catalog catalog = editor.getOriginalCatalog();
+            if (!isChanging(use, catalog) || findExcludingLock(catalog, use) != null) {
+                return false;
+            }
+            editor.fenceWriters(catalog.getTable(use.table()));
+            rowWriter.accept(editor.getTransaction());
+            return true;
+        });
+    }
+
+    private static boolean isChanging(TableUse use, Catalog catalog) {
+        return catalog.getChangingTables().stream()
+                .anyMatch(table -> table.getQualifiedName().equals(use.table()));
     }
 
     public boolean hasLocks() {

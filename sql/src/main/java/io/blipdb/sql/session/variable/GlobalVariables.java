@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.variable;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -9,6 +11,7 @@ import io.blipdb.group.VersionRange;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.changestream.BinaryLog;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -19,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -176,6 +180,9 @@ public final class GlobalVariables {
                     && texts.get(SystemVariable.READ_ONLY.getName())
                             .filter("ON"::equals)
                             .isPresent()) {
+                if (changesReadOnly(texts, catalog) && hasClientChange(catalog)) {
+                    throw new PendingChangeException();
+                }
                 // A node that has not applied this edit yet still admits commits.
                 catalog.getTables().forEach(editor::fenceWriters);
             }
@@ -185,6 +192,19 @@ public final class GlobalVariables {
         applyCatalog(catalog);
         awaitPropagation(catalog.getVersion());
         return hasChanges;
+    }
+
+    private static boolean changesReadOnly(Map<String, Optional<String>> texts, Catalog catalog) {
+        return Stream.of(SystemVariable.READ_ONLY, SystemVariable.SUPER_READ_ONLY)
+                .map(SystemVariable::getName)
+                .anyMatch(name -> Optional.of("ON").equals(texts.get(name))
+                        && !"ON".equals(catalog.getGlobalVariables().get(name)));
+    }
+
+    /** Only the first step of a schema change checks {@code read_only}. A migration changes no row's stored values. */
+    private static boolean hasClientChange(Catalog catalog) {
+        return catalog.getChangingTables().stream()
+                .anyMatch(table -> !requireNonNull(table.getPendingChange()).isMigration());
     }
 
     /** Reading a variable takes no read barrier, so that monitors never wait. The writer waits instead. */
