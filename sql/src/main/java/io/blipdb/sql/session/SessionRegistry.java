@@ -3,7 +3,9 @@ package io.blipdb.sql.session;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.error.ErrorCode;
@@ -45,6 +47,9 @@ final class SessionRegistry {
     private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
     private final ConnectionIds ids;
 
+    /** The open sessions whose id another one in {@link #sessions} has. The monitor guards it. */
+    private final ListMultimap<Long, Session> duplicatesById = ArrayListMultimap.create();
+
     /** The routed connections that must not resume here, although their router may not know that they were killed. */
     private final Cache<Long, Boolean> killedIds = Caffeine.newBuilder()
             .expireAfterWrite(KILL_RETENTION)
@@ -81,9 +86,14 @@ final class SessionRegistry {
         ids.reserveId(id);
     }
 
-    /** A session with the same id belongs to the same connection, and stays until {@link #tryReplaceEarlierSession}. */
-    void register(Session session) {
-        sessions.putIfAbsent(session.getId(), session);
+    /**
+     * A session with the same id belongs to the same connection, and stays until it closes or until {@link
+     * #tryReplaceEarlierSession}. Of two attempts of one login, only the router knows which it has abandoned.
+     */
+    synchronized void register(Session session) {
+        if (sessions.putIfAbsent(session.getId(), session) != null) {
+            duplicatesById.put(session.getId(), session);
+        }
     }
 
     /**
@@ -101,6 +111,7 @@ final class SessionRegistry {
             if (hasMovedAgain || isKilled(session.getId())) {
                 return false;
             }
+            duplicatesById.remove(session.getId(), session);
             sessions.put(session.getId(), session);
         }
         if (previous != null && !previous.equals(session)) {
@@ -112,8 +123,17 @@ final class SessionRegistry {
         return true;
     }
 
-    void unregister(Session session) {
-        sessions.remove(session.getId(), session);
+    synchronized void unregister(Session session) {
+        long id = session.getId();
+        duplicatesById.remove(id, session);
+        if (duplicatesById.containsKey(id) && session.equals(sessions.get(id))) {
+            Session successor = duplicatesById.get(id).removeLast();
+            sessions.put(id, successor);
+            if (isKilled(id)) {
+                successor.getClient().getEventLoop().execute(successor.getClient()::disconnect);
+            }
+        }
+        sessions.remove(id, session);
         uncountConnection(session);
     }
 

@@ -65,6 +65,19 @@ class SessionMoveTest {
     }
 
     @Test
+    void repeatedLoginIsRegisteredOnceTheOtherAttemptCloses() {
+        Session repeated =
+                connection.callSession(first -> database.getEngine().openSession(first.getClient(), first.getId()));
+        String query = "SELECT COUNT(*) FROM information_schema.processlist WHERE id = " + repeated.getId();
+
+        connection.runSession(Session::close);
+        assertThat(root.queryRow(query)).isEqualTo("1");
+
+        connection.runSession(_ -> repeated.close());
+        assertThat(root.queryRow(query)).isEqualTo("0");
+    }
+
+    @Test
     void transactionsAndAutocommitLeaveTheSettingsVersionAlone() {
         long version = connection.callSession(Session::getSettingsVersion);
         execute("SET autocommit = 0; INSERT INTO note () VALUES (); COMMIT; SET autocommit = 1, sql_notes = ON");
