@@ -10,7 +10,7 @@ The child of a newly committed parent got 1452.
 **Fix.** The confirmation checks those reads too, and restarts the statement on a newer snapshot. It stops doing so after two restarts, when the snapshot is newer than the statement.
 A later statement that writes nothing and sends no lock request now waits for a barrier, so that a lagging node cannot answer "no row" or "no parent" either.
 
-**Remains.** Rows that a locking read rejects after it has begun to send a large result are checked only by the commit.
+Large results needed [another fix](bug-large-locking-read-misses-new-match.md).
 
 **Test.** `CurrentReadTest.writeSeesACommitAfterItsSnapshot`; `RowLockTest.laterStatementWithoutWritesSeesEveryCommit`.
 

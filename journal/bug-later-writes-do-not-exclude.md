@@ -9,8 +9,10 @@ that an open transaction had written.
 
 **Fix.** Every `UPDATE`, `DELETE` and insert of up to 1,000 chosen unique keys in an open transaction does. Rows that it has locked already, and generated keys, need no request.
 
-**Remains.** An increment after a locking statement is still a guarded delta even if its counter is not hot, and a larger insert locks only on its node. Locking those was not
-tried: a counter that a stalled node holds would stop all its buyers, and there was no time to test that under faults. `LockKnownIssuesTest` shows both.
+[Later increments](bug-later-increment-does-not-exclude.md) followed.
+
+**Remains.** A larger insert locks only on its node, as `LockKnownIssuesTest` shows. Its keys can exceed the lock table, and a range in their place
+[makes unrelated imports deadlock](bug-batched-inserts-lock-whole-table.md). A higher limit would only move the bug, and was not built.
 
 **Test.** `RowLockTest.laterWriteExcludesOnAnotherNode`. `ConcurrentWriteTest` counts the requests.
 

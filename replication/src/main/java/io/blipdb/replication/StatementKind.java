@@ -11,11 +11,9 @@ public enum StatementKind {
     CONTENDED_QUERY,
     /**
      * A write in a transaction of several statements. Applications also claim a row with a write, so its locks are explicit.
-     * After an earlier statement's locking read, an increment is a guarded delta instead.
+     * An increment of a hot counter is a guarded delta instead.
      */
     WRITE,
-    /** Like WRITE, for a shape whose results have lately been outdated. It locks any counter that is not hot. */
-    CONTENDED_WRITE,
     /** Like WRITE, for an insert whose unique keys are all generated, so that they claim nothing. */
     APPEND,
     /** The only statement of its transaction. The locks of its reads are explicit if it writes and reads many rows. */

@@ -85,6 +85,11 @@ public interface Transaction extends AutoCloseable {
     /** Makes a statement fail with CONFLICT where it would move the snapshot. READ COMMITTED is unaffected. */
     void pinSnapshot();
 
+    boolean isSnapshotPinned();
+
+    /** Returns whether a recent edit of the catalog, such as a lock on a table that it has written, will fail its commit. */
+    boolean isFenced();
+
     /** Sets the limit of each row lock wait. The default is 50 s. */
     void setLockWaitTimeout(Duration timeout);
 

@@ -16,6 +16,8 @@ public final class TransactionException extends RuntimeException {
         LOCK_WAIT_TIMEOUT,
         /** A NOWAIT read found the row locked. Only the statement fails (3572). */
         LOCK_NOT_AVAILABLE,
+        /** A NOWAIT or SKIP LOCKED read needs a lock for which the table has no room. Only the statement fails (1206). */
+        LOCK_TABLE_FULL,
         /** The node is outside the primary component, and the transaction is certainly not committed (1047). */
         NOT_PRIMARY,
         /** The transaction may or may not be committed. The caller closes the client's connection. */

@@ -233,18 +233,18 @@ class RowLockTest extends ClusterFixture {
         assertThat(cluster.readValue(0, 1)).isEqualTo(7);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"WRITE", "CONTENDED_WRITE"})
-    void insertThatClaimsAKeyExcludesTheSameInsertOnAnotherNode(StatementKind kind) {
+    @ParameterizedTest(name = "follows a lock: {0}")
+    @ValueSource(booleans = {false, true})
+    void insertThatClaimsAKeyExcludesTheSameInsertOnAnotherNode(boolean followsLock) {
         List<Transaction> claimants = new ArrayList<>();
         List<Boolean> results = new ArrayList<>();
         List<CompletableFuture<Void>> inserts = new ArrayList<>();
         for (int nodeId : List.of(0, 1)) {
             Transaction claimant = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-            if (kind == StatementKind.CONTENDED_WRITE) {
+            if (followsLock) {
                 cluster.executeStatement(claimant, lockRow(1, LockMode.SHARED));
             }
-            claimant.setStatementKind(kind);
+            claimant.setStatementKind(StatementKind.WRITE);
             inserts.add(
                     cluster.startStatement(claimant, _ -> results.add(claimant.insert(createKey(9), new byte[16]))));
             claimants.add(claimant);

@@ -12,6 +12,9 @@ sealed interface LockEvent {
     /** Only a {@link LockCommand.TakeOver} is ever refused. */
     record Answered(long transactionId, long requestId, boolean isGranted) implements LockEvent {}
 
+    /** Ends a {@link LockCommand.TryAcquire} that would have got more locks if the table had room. */
+    record TableFull(long transactionId, long requestId) implements LockEvent {}
+
     record Deadlocked(long transactionId, long requestId, Access lock) implements LockEvent {}
 
     /** Another node has cancelled its wait. */

@@ -187,6 +187,11 @@ final class LockRequests {
                         fenced.requestId(),
                         new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "The session has left this node"));
             }
+            case LockEvent.TableFull refusal ->
+                answerRequest(
+                        owner,
+                        refusal.requestId(),
+                        new TransactionException(Reason.LOCK_TABLE_FULL, "The lock table is full"));
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
             case LockEvent.LocksLost loss -> handleLockLoss(owner, loss.awaitedLock());
         }

@@ -365,22 +365,24 @@ final class LockTable {
     private void takeAvailableLocks(
             LockHolder holder, LockCommand.TryAcquire request, BiPredicate<Access, Long> changedSince) {
         int grantedCount = 0;
+        boolean lacksCapacity = false;
         for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
             Access access = request.locks().get(index);
-            if (tryAcquireUnchanged(holder, access, request.sinceSeqno(), changedSince)) {
+            queues.prepareSearch(access);
+            if (hasConflict(holder.transactionId, access, false) || changedSince.test(access, request.sinceSeqno())) {
+                continue;
+            }
+            if (!hasCapacity(holder, List.of(access))) {
+                lacksCapacity |= !isHeld(holder.transactionId, access);
+            } else if (tryAcquireLock(holder, access)) {
                 grantedCount++;
             }
         }
-        listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, request.requestId(), true));
-    }
-
-    private boolean tryAcquireUnchanged(
-            LockHolder holder, Access access, long sinceSeqno, BiPredicate<Access, Long> changedSince) {
-        queues.prepareSearch(access);
-        return hasCapacity(holder, List.of(access))
-                && !hasConflict(holder.transactionId, access, false)
-                && !changedSince.test(access, sinceSeqno)
-                && tryAcquireLock(holder, access);
+        listener.onEvent(
+                holder.memberId,
+                lacksCapacity && grantedCount < request.maxCount()
+                        ? new LockEvent.TableFull(holder.transactionId, request.requestId())
+                        : new LockEvent.Answered(holder.transactionId, request.requestId(), true));
     }
 
     @CanIgnoreReturnValue

@@ -265,6 +265,20 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public boolean isSnapshotPinned() {
+        return snapshot.isPinned();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return hasWrites()
+                && getData().getTable().getAccesses().stream()
+                        .anyMatch(access -> access.kind() == AccessKind.READ
+                                && Keys.getKeyspaceId(access.key()) == Keys.CATALOG_KEYSPACE_ID
+                                && services.appliedState().getWindow().hasConflict(access, getSnapshotSeqno()));
+    }
+
+    @Override
     public void setLockWaitTimeout(Duration timeout) {
         settings.setLockWaitTimeout(timeout);
     }

@@ -125,7 +125,7 @@ final class TransactionData implements TransactionLocks.Statement {
             lockAndWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null);
             return true;
         }
-        locks.getClaims().addWrite(entry, entry.createAccess(AccessKind.WRITE, ColumnMask.ALL));
+        locks.getClaims().addWrite(entry, entry.createAccess(locks.getDuplicateLockKind(), ColumnMask.ALL));
         recordRead(entry, AccessKind.READ, ColumnMask.EXISTENCE);
         return false;
     }
@@ -228,6 +228,12 @@ final class TransactionData implements TransactionLocks.Statement {
     @Override
     public List<Access> getAccesses() {
         return getTable().getStatementAccesses();
+    }
+
+    @Override
+    public List<Access> getEarlierAccesses() {
+        List<Access> accesses = getTable().getAccesses();
+        return accesses.subList(0, accesses.size() - getAccesses().size());
     }
 
     @Override

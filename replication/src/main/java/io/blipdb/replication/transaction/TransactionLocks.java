@@ -46,6 +46,9 @@ final class TransactionLocks {
     interface Statement {
         List<Access> getAccesses();
 
+        /** Returns the accesses of the statements before this one. */
+        List<Access> getEarlierAccesses();
+
         boolean hasWrites();
 
         /** Unlike {@link #hasWrites}, this ignores the earlier statements. */
@@ -69,8 +72,14 @@ final class TransactionLocks {
     private boolean isConfirming;
     private boolean hasAwaitedHolders;
 
-    /** Whether an earlier statement has read with explicit locks that exclude. */
-    private boolean hasExplicitRead;
+    /** Whether the snapshot is that of an earlier statement, so that it may lack an acknowledged commit. */
+    private boolean hasEarlierSnapshot;
+
+    /** Whether such a snapshot could not move before a locking read began to send its rows. */
+    private boolean streamsEarlierSnapshot;
+
+    /** Whether an earlier statement has confirmed locks that exclude. */
+    private boolean holdsEarlierLocks;
 
     private boolean followsLogRound;
 
@@ -95,6 +104,9 @@ final class TransactionLocks {
     /** Starts a statement other than the first. */
     void beginStatement(boolean startsWithBarrier) {
         hasBarrier = startsWithBarrier;
+        hasEarlierSnapshot = !startsWithBarrier;
+        streamsEarlierSnapshot = false;
+        holdsEarlierLocks = settings.hasLockOwner() && settings.getLockOwner().holdsPromisedLocks();
         discardClaims();
         deniedLocks = null;
         restartAllowed = true;
@@ -135,7 +147,7 @@ final class TransactionLocks {
     /** The snapshot of a single statement is current anyway. After its restarts, so is that of any other. */
     void claimCurrentRead(Access access) {
         if (!settings.getStatementKind().isSingleStatement()
-                && restartAllowed
+                && (restartAllowed || streamsEarlierSnapshot)
                 && staleExecutionCount < MAX_STALE_EXECUTION_COUNT) {
             claims.addCurrentRead(access);
         }
@@ -183,9 +195,20 @@ final class TransactionLocks {
         }
     }
 
-    /** Precedes output. From now on a wait blocks the thread, and a changed row fails the transaction. */
+    /**
+     * Precedes output. From now on a wait blocks the thread, and a changed row fails the transaction. A locking read has
+     * yet to filter the rest of its rows, so it first moves to a current snapshot if the earlier statements permit that.
+     */
     void disableRestart() {
+        boolean needsCurrentSnapshot = restartAllowed && hasEarlierSnapshot && !claims.currentReads.isEmpty();
         BlockingTransactions.awaitCompletion(confirmClaims(true));
+        if (needsCurrentSnapshot && !snapshot.isLatest()) {
+            if (snapshot.canAdvance(statement.getEarlierAccesses())) {
+                hasEarlierSnapshot = false;
+                throw statement.restartOnLatestSnapshot();
+            }
+            streamsEarlierSnapshot = true;
+        }
         restartAllowed = false;
     }
 
@@ -217,17 +240,21 @@ final class TransactionLocks {
         if (keys.isEmpty() || keys.size() > LARGE_ROW_COUNT || keys.getFirst().kind() == AccessKind.DELTA) {
             return false;
         }
-        return switch (settings.getStatementKind()) {
-            case WRITE, CONTENDED_WRITE -> true;
-            case QUERY, CONTENDED_QUERY, APPEND, AUTOCOMMIT, BACKGROUND -> false;
-        };
+        return settings.getStatementKind() == StatementKind.WRITE;
     }
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
-        StatementKind kind = settings.getStatementKind();
-        return (kind == StatementKind.CONTENDED_WRITE || (kind == StatementKind.WRITE && !hasExplicitRead))
+        return settings.getStatementKind() == StatementKind.WRITE
                 && !services.contention().isHotCounter(key);
+    }
+
+    /**
+     * Returns how an insert locks a key that exists. That is a shared lock, as in InnoDB, except for a transaction's first
+     * lock: two transactions that went on to update the row would deadlock.
+     */
+    AccessKind getDuplicateLockKind() {
+        return holdsEarlierLocks ? AccessKind.SHARED : AccessKind.WRITE;
     }
 
     /** Returns whether the statement was restarted after a request through the log, which served as its read barrier. */
@@ -242,7 +269,7 @@ final class TransactionLocks {
     private boolean locksPlainReads() {
         return switch (settings.getStatementKind()) {
             case QUERY, CONTENDED_QUERY -> false;
-            case WRITE, CONTENDED_WRITE, APPEND ->
+            case WRITE, APPEND ->
                 claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             case AUTOCOMMIT ->
                 (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
@@ -340,7 +367,7 @@ final class TransactionLocks {
             // Its few writes travel with the request, so that no later lock of another node can fail this holder.
             boolean locksWrites = excludes && claims.writtenKeys.size() <= LARGE_ROW_COUNT;
             List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
-            List<Access> accesses = locksWrites ? concat(reads, claims.writtenKeys) : reads;
+            List<Access> accesses = locksWrites ? concat(reads, listLockedWrites()) : reads;
             LockPurpose purpose = excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS;
             // A range in place of held keys would wait for the rows between them, which SKIP LOCKED has skipped.
             List<Access> missing = manager.omitHeld(owner, accesses, purpose);
@@ -351,9 +378,16 @@ final class TransactionLocks {
 
         /** Returns whether the statement is a write that has to lock implicitly. A locking read never does. */
         private boolean exceedsLockTable() {
-            StatementKind kind = settings.getStatementKind();
-            return (kind == StatementKind.WRITE || kind == StatementKind.CONTENDED_WRITE)
-                    && !manager.hasRoomForWrites(owner, concat(reads, claims.writtenKeys));
+            return settings.getStatementKind() == StatementKind.WRITE
+                    && !manager.hasRoomForWrites(owner, concat(reads, listLockedWrites()));
+        }
+
+        /** With its index entries, a write excludes a locking read by those indexes, and the DELETE of its parent. */
+        private List<Access> listLockedWrites() {
+            if (claims.writtenKeys.size() + claims.indexEntries.size() <= LARGE_ROW_COUNT) {
+                return concat(claims.writtenKeys, claims.indexEntries);
+            }
+            return claims.writtenKeys.size() <= LARGE_ROW_COUNT ? claims.writtenKeys : List.of();
         }
 
         private CompletableFuture<@Nullable Void> lockImmediately() {
@@ -428,7 +462,6 @@ final class TransactionLocks {
             if (promisesReads && manager.isReplicated()) {
                 claims.recordPromise();
             }
-            hasExplicitRead |= promisesReads;
             discardClaims();
             return ReplicatedTransaction.COMPLETED;
         }

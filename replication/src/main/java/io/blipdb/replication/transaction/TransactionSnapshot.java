@@ -187,6 +187,19 @@ final class TransactionSnapshot {
         isPinned = true;
     }
 
+    boolean isPinned() {
+        return isPinned;
+    }
+
+    boolean isLatest() {
+        return getCurrent().getSeqno() >= services.appliedState().getWindow().getCertifiedSeqno();
+    }
+
+    /** Returns true if it is known without a wait that no commit so far keeps a snapshot with {@code accesses} from moving. */
+    boolean canAdvance(List<Access> accesses) {
+        return !isPinned && Boolean.FALSE.equals(findConflict(accesses));
+    }
+
     boolean needsBarrier() {
         return needsBarrier;
     }

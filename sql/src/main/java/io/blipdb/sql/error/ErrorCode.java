@@ -114,6 +114,7 @@ public enum ErrorCode {
             1198, "HY000", "This operation cannot be performed with a running replica; run STOP REPLICA first"),
     BAD_REPLICA(1200, "HY000", "The server is not configured as a replica; set %s with CHANGE REPLICATION SOURCE TO"),
     LOCK_WAIT_TIMEOUT(1205, "HY000", "Lock wait timeout exceeded; try restarting transaction"),
+    LOCK_TABLE_FULL(1206, "HY000", "The total number of locks exceeds the lock table size"),
     WRONG_ARGUMENTS(1210, "HY000", "Incorrect arguments to %s"),
     LOCK_DEADLOCK(1213, "40001", "Deadlock found when trying to get lock; try restarting transaction"),
     CANNOT_ADD_FOREIGN(1215, "HY000", "Cannot add foreign key constraint"),
@@ -262,6 +263,10 @@ public enum ErrorCode {
             3057,
             "42000",
             "Incorrect user-level lock name '%s'. The name is empty, NULL, or can not be expressed in the current character-set."),
+    USER_LOCK_DEADLOCK(
+            3058,
+            "HY000",
+            "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition."),
     REPLACE_INACCESSIBLE_ROWS(
             3059, "HY000", "REPLACE cannot be executed as it requires deleting rows that are not in the view"),
     ILLEGAL_USER_VAR(3061, "42000", "User variable name '%s' is illegal"),

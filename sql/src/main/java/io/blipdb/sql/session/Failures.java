@@ -44,6 +44,8 @@ final class Failures {
         return switch (error.getCode()) {
             case LOCK_WAIT_TIMEOUT,
                     LOCK_NOWAIT,
+                    LOCK_TABLE_FULL,
+                    USER_LOCK_DEADLOCK,
                     QUERY_INTERRUPTED,
                     QUERY_TIMEOUT,
                     OUT_OF_RESOURCES,
@@ -124,6 +126,7 @@ final class Failures {
             case CONFLICT, DEADLOCK, LOCK_LOST -> new SqlException(ErrorCode.LOCK_DEADLOCK);
             case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
             case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
+            case LOCK_TABLE_FULL -> new SqlException(ErrorCode.LOCK_TABLE_FULL);
             case NOT_PRIMARY -> createNotPrimaryError();
             case DISK_FULL -> SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, message);
             case TOO_LARGE -> SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, message);

@@ -34,14 +34,18 @@ final class TableLockWait {
             TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
             boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());
             TableLock laterLock = mayWait ? null : locks.findExcludingLock(latestCatalog, use);
-            if (laterLock != null && !keepsSnapshot(plan, transaction)) {
+            if (laterLock != null && (!keepsSnapshot(plan, transaction) || transaction.isFenced())) {
                 // A writer from before the lock may hold row locks that the holder needs. If so, this fails it.
                 locks.advanceSnapshot(transaction, laterLock);
             }
-            if (mayWait && isExcluded(latestCatalog, use)) {
+            if (isExcluded(latestCatalog, use)) {
                 throw TableLocks.createWait();
             }
-            if (snapshotLock != null && !keepsSnapshot(plan, transaction)) {
+            // A pinned snapshot cannot move past the release. Row locks detect what the holder has changed.
+            boolean passesReleasedLock = transaction.isSnapshotPinned()
+                    && (plan.changesData() || plan.hasLockingRead())
+                    && latestCatalog.getVersion() > snapshotCatalog.getVersion();
+            if (snapshotLock != null && !keepsSnapshot(plan, transaction) && !passesReleasedLock) {
                 locks.advanceSnapshot(transaction, snapshotLock);
             }
         }

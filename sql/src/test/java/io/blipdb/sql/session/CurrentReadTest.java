@@ -15,6 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Locking reads, writes and foreign key checks act on the latest rows, whatever the transaction's snapshot. */
 class CurrentReadTest {
+    /** Sends rows before it has reached the last one. */
+    private static final String LARGE_LOCKING_READ =
+            "SELECT REPEAT('x', 10000) FROM hold FORCE INDEX (event_id) WHERE event_id >= 3 AND remaining > 0 FOR UPDATE";
+
     @AutoClose
     private final TestDatabase database = new TestDatabase();
 
@@ -71,6 +75,43 @@ class CurrentReadTest {
                 .isEqualTo(1213);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SERIALIZABLE", "REPEATABLE READ"})
+    void largeLockingReadReturnsARowThatMatchesSinceTheSnapshot(String level) {
+        beginBeforeNewMatch("SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN; SELECT id FROM customer");
+
+        assertThat(first.query(LARGE_LOCKING_READ).size()).isEqualTo(1000);
+    }
+
+    @Test
+    void largeLockingReadFailsIfItsSnapshotCannotMoveToANewMatch() {
+        beginBeforeNewMatch("START TRANSACTION WITH CONSISTENT SNAPSHOT");
+
+        assertThat(first.getErrorNumber(LARGE_LOCKING_READ)).isEqualTo(1213);
+    }
+
+    @Test
+    void largeLockingReadKeepsASnapshotWhoseUnrelatedRowsHaveChanged() {
+        insertHolds();
+        first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; SELECT id FROM customer");
+        second.execute("INSERT INTO customer VALUES (1)");
+
+        assertThat(first.query(LARGE_LOCKING_READ).size()).isEqualTo(999);
+        assertThat(first.query("SELECT id FROM customer")).isEmpty();
+    }
+
+    @Test
+    void skipLockedFailsInsteadOfSkippingFreeRowsWhenTheLockTableIsFull() {
+        first.execute("CREATE TABLE job (name VARBINARY(3000) PRIMARY KEY)");
+        first.execute("INSERT INTO job VALUES "
+                + IntStream.range(0, 3000).mapToObj(id -> "(RPAD(" + id + ", 3000, 'x'))").collect(joining(",")));
+
+        assertThat(first.getErrorNumber("BEGIN; SELECT COUNT(*) FROM job FOR UPDATE SKIP LOCKED"))
+                .isEqualTo(1206);
+        assertThat(first.query("ROLLBACK; BEGIN; SELECT 1 FROM job LIMIT 200 FOR UPDATE SKIP LOCKED"))
+                .hasSize(200);
+    }
+
     @Test
     void largeSkipLockedReadDoesNotWaitForASkippedRow() {
         first.execute("INSERT INTO customer VALUES "
@@ -80,5 +121,17 @@ class CurrentReadTest {
 
         assertThat(second.query("SELECT id FROM customer ORDER BY id LIMIT 10500, 1 FOR UPDATE SKIP LOCKED"))
                 .containsExactly("21002");
+    }
+
+    private void beginBeforeNewMatch(String start) {
+        insertHolds();
+        first.execute(start);
+        second.execute("UPDATE hold SET remaining = 1 WHERE id = 1002");
+    }
+
+    /** Of these 1,000 rows, only the last has nothing remaining. */
+    private void insertHolds() {
+        first.execute("INSERT INTO hold VALUES "
+                + IntStream.rangeClosed(3, 1002).mapToObj(id -> "(" + id + ", 3, " + (1002 - id) + ")").collect(joining(",")));
     }
 }

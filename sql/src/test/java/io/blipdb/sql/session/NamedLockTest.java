@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
@@ -34,6 +35,34 @@ class NamedLockTest {
         holder.execute("DO GET_LOCK('a', 0)");
         holder.close();
         assertThat(other.queryRow("SELECT GET_LOCK('a', 60)")).isEqualTo("1");
+    }
+
+    @Test
+    void cycleOfThreeFailsOneWaiterAndLetsTheOthersFinish() {
+        List<TestConnection> sessions = List.of(holder, other, database.connect());
+        IntStream.range(0, 3).forEach(index -> sessions.get(index).execute("DO GET_LOCK('" + index + "', 0)"));
+
+        List<CompletableFuture<Integer>> errors = IntStream.range(0, 3)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> {
+                            TestConnection session = sessions.get(index);
+                            int error = session.getErrorNumber("DO GET_LOCK('" + (index + 1) % 3 + "', 60)");
+                            session.execute("DO RELEASE_ALL_LOCKS()");
+                            return error;
+                        },
+                        Thread::startVirtualThread))
+                .toList();
+
+        assertThat(errors.stream().map(CompletableFuture::join)).containsExactlyInAnyOrder(0, 0, 3058);
+    }
+
+    @Test
+    void waitThatHasTimedOutClosesNoCycle() {
+        holder.execute("DO GET_LOCK('a', 0)");
+        other.execute("DO GET_LOCK('b', 0)");
+
+        assertThat(holder.queryRow("SELECT GET_LOCK('b', 0.05)")).isEqualTo("0");
+        assertThat(other.queryRow("SELECT GET_LOCK('a', 0.05), RELEASE_ALL_LOCKS()")).isEqualTo("0|1");
     }
 
     @Test

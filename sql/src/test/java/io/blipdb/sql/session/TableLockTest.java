@@ -79,6 +79,25 @@ class TableLockTest {
     }
 
     @Test
+    void writerOfALockedTableFailsInsteadOfWaitingWithItsRowLocks() {
+        other.execute("SET lock_wait_timeout = 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+        other.execute("BEGIN; INSERT INTO price VALUES (1)");
+        holder.execute("LOCK TABLES price WRITE");
+
+        assertThat(other.getErrorNumber("SELECT * FROM price")).isEqualTo(1213);
+    }
+
+    @Test
+    void consistentSnapshotFromDuringALockDoesNotOverwriteTheHoldersChange() {
+        holder.execute("LOCK TABLES counter WRITE, price WRITE");
+        other.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
+        holder.execute("UPDATE counter SET n = 5; UNLOCK TABLES");
+
+        assertThat(other.getErrorNumber("INSERT INTO price VALUES (1)")).isZero();
+        assertThat(other.getErrorNumber("UPDATE counter SET n = n * 2")).isEqualTo(1213);
+    }
+
+    @Test
     void writeFromBeforeLockCannotCommitDuringIt() {
         other.execute("BEGIN; INSERT INTO price VALUES (1)");
         holder.execute("LOCK TABLES price WRITE");

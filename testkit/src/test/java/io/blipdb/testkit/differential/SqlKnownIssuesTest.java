@@ -60,24 +60,6 @@ class SqlKnownIssuesTest {
         servers.assertSameResult(script);
     }
 
-    /** The first rows have left the server before the scan reaches the row that has begun to match. */
-    @Test
-    @ExpectedFailure(issue = "large_locking_read_misses_new_match", message = "MySQL: 1000 rows, BlipDB: 999 rows")
-    void largeLockingReadReturnsARowThatMatchesSinceTheSnapshot() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            session.executeScript(ENTRIES + """
-                    ALTER TABLE entry ADD is_open BOOLEAN DEFAULT TRUE;
-                    UPDATE entry SET is_open = FALSE WHERE id = 999;
-                    BEGIN;
-                    SELECT id FROM event""");
-            connector.openSession().executeScript("UPDATE entry SET is_open = TRUE WHERE id = 999");
-            String rows = session.executeStatement(
-                    "SELECT REPEAT('x', 10000) FROM entry FORCE INDEX (event_id) WHERE event_id >= 0 AND is_open FOR UPDATE");
-            return rows.split(",", -1).length + " rows";
-        });
-    }
-
     @Test
     @ExpectedFailure(issue = "table_copy_keeps_stored_value", message = "MySQL: \\[2024-01-02], BlipDB: \\[2024-01-01]")
     void tableCopyComputesAStoredColumnInTheTimeZoneOfItsSession() throws Exception {

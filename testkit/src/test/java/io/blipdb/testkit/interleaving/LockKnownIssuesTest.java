@@ -32,15 +32,6 @@ class LockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "later_increment_does_not_exclude", message = "the error of NOWAIT")
-    void laterIncrementExcludesOnAnotherNode() {
-        cluster.executeStatement(
-                writer, "UPDATE d.stock SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1");
-
-        assertIsLocked(2);
-    }
-
-    @Test
     @ExpectedFailure(issue = "large_insert_does_not_exclude", message = "the error of NOWAIT")
     void largeInsertExcludesOnAnotherNode() {
         String rows =

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(300)
 class TransactionKnownIssuesTest {
     private static final int LOCK_WAIT_TIMEOUT = 1205;
-    private static final int NAMED_LOCK_DEADLOCK = 3058;
     private static final int BOOKING_COUNT = 20_000;
 
     @AutoClose
@@ -48,38 +47,25 @@ class TransactionKnownIssuesTest {
                 .isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
-    @Test
-    @ExpectedFailure(issue = "named_lock_deadlock_is_not_detected", message = "the errors of both.*\\[0, 0]")
-    void deadlockOfNamedLocksFailsOneWaiter() {
-        cluster.executeScript(first, "DO GET_LOCK('a', 0)");
-        cluster.executeScript(second, "DO GET_LOCK('b', 0)");
-
-        List<CompletableFuture<Response>> waits = List.of(
-                first.submitStatement("SELECT GET_LOCK('b', 3)"), second.submitStatement("SELECT GET_LOCK('a', 3)"));
-
-        assertThat(waits.stream().map(cluster::awaitResult).map(Response::errorNumber))
-                .as("the errors of both waiters")
-                .contains(NAMED_LOCK_DEADLOCK);
-    }
-
     /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */
     @Test
-    @ExpectedFailure(issue = "full_lock_table_hides_free_rows", message = "the free rows")
+    @ExpectedFailure(issue = "full_lock_table_refuses_free_rows", message = "the claim.*but was: 1206")
     void skipLockedFindsFreeRowsWhileTheLockTableIsFull() {
         cluster.executeScript(first, """
                 CREATE TABLE job (name VARBINARY(3000) PRIMARY KEY, id INT, KEY (id));
                 SET cte_max_recursion_depth = 3000;
                 INSERT INTO job WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < 2999)
                     SELECT RPAD(id, 3000, 'x'), id FROM ids""");
-        String claim = "BEGIN; SELECT id FROM shop.job WHERE id >= %d ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED";
+        String claim = "SELECT id FROM shop.job WHERE id >= %d ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED";
         for (int firstId = 0; firstId < 2760; firstId += 920) {
-            cluster.executeScript(cluster.openConnection(0), claim.formatted(firstId, 920));
+            cluster.executeScript(cluster.openConnection(0), "BEGIN; " + claim.formatted(firstId, 920));
         }
 
-        assertThat(cluster.executeScript(second, claim.formatted(2800, 200))
-                        .rows()
-                        .size())
-                .as("the free rows")
+        cluster.executeStatement(second, "BEGIN");
+        Response response = tryStatement(second, claim.formatted(2800, 200));
+
+        assertThat(response.errorNumber()).as("the claim").isZero();
+        assertThat(response.rows().size())
                 .isEqualTo(200);
     }
 
@@ -97,30 +83,15 @@ class TransactionKnownIssuesTest {
         assertThat(replacement.errorNumber()).as("the replacement").isZero();
     }
 
-    @Test
-    @ExpectedFailure(issue = "writer_reads_under_table_write_lock", message = "the read.*but was: 0")
-    void plainReadOfAnOpenWriterWaitsForATableWriteLock() {
-        cluster.executeScript(first, """
-                CREATE TABLE cart (id INT PRIMARY KEY);
-                SET transaction_isolation = 'REPEATABLE-READ';
-                BEGIN;
-                INSERT INTO cart VALUES (1)""");
-        cluster.executeScript(second, "LOCK TABLES seat WRITE");
-
-        assertThat(tryStatement(first, "SELECT * FROM seat").errorNumber())
-                .as("the read")
-                .isEqualTo(LOCK_WAIT_TIMEOUT);
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-                    INSERT INTO ticket VALUES (2, 2, 0) | DELETE FROM seat WHERE id = 2
-                    UPDATE ticket SET buyer = 7 WHERE id = 1 | SELECT id FROM ticket WHERE buyer = 7 FOR UPDATE
+                    INSERT INTO ticket (seat_id) VALUES (2) | DELETE FROM seat WHERE id = 2
+                    SELECT id FROM ticket WHERE id = 1 FOR UPDATE; UPDATE ticket SET buyer = 7 WHERE id = 1 | SELECT id FROM ticket WHERE buyer = 7 FOR UPDATE
                     """)
     @ExpectedFailure(issue = "write_omits_parent_and_index_locks", message = "the other statement.*but was: 0")
-    void answeredWriteLocksItsParentAndItsIndexEntries(String write, String otherStatement) {
+    void writeWithoutALockRequestLocksItsParentAndItsIndexEntries(String write, String otherStatement) {
         cluster.executeScript(first, """
-                CREATE TABLE ticket (id INT PRIMARY KEY, seat_id INT, buyer INT, KEY (buyer),
+                CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, seat_id INT, buyer INT, KEY (buyer),
                     FOREIGN KEY (seat_id) REFERENCES seat (id) ON DELETE CASCADE);
                 INSERT INTO ticket VALUES (1, 1, 0);
                 BEGIN;
@@ -130,33 +101,6 @@ class TransactionKnownIssuesTest {
         assertThat(tryStatement(second, otherStatement).errorNumber())
                 .as("the other statement")
                 .isEqualTo(LOCK_WAIT_TIMEOUT);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "later_statements_get_needless_1213", message = "the errors of both inserts.*1213")
-    void ignoredDuplicatesInOppositeOrdersDoNotDeadlock() {
-        String insert = "INSERT IGNORE INTO seat VALUES (%d, 0, 0)";
-        cluster.executeScript(first, "BEGIN; INSERT INTO seat VALUES (4, 4, 0); " + insert.formatted(1));
-        cluster.executeScript(second, "BEGIN; INSERT INTO seat VALUES (5, 5, 0); " + insert.formatted(2));
-
-        List<CompletableFuture<Response>> inserts =
-                List.of(first.submitStatement(insert.formatted(2)), second.submitStatement(insert.formatted(1)));
-
-        assertThat(inserts.stream().map(cluster::awaitResult).map(Response::errorNumber))
-                .as("the errors of both inserts")
-                .containsOnly(0);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "later_statements_get_needless_1213", message = "the write.*but was: 1213")
-    void consistentSnapshotWritesAfterAnEarlierReadLockHasEnded() {
-        cluster.executeStatement(second, "LOCK TABLES seat READ");
-        cluster.executeStatement(first, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
-        cluster.executeStatement(second, "UNLOCK TABLES");
-
-        assertThat(tryStatement(first, "UPDATE seat SET buyer = 1 WHERE id = 1").errorNumber())
-                .as("the write")
-                .isZero();
     }
 
     private void createBookings() {

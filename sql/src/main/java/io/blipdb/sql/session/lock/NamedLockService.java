@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.lock;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -113,6 +115,22 @@ public final class NamedLockService implements AutoCloseable {
                 }));
     }
 
+    /**
+     * Records that {@code waiter} waits for the lock {@code name}, or returns false if that would close a cycle. The
+     * record is a row like a lock's, so certification orders it with the other waits, and it ends with its node.
+     */
+    boolean tryRecordWait(String name, SessionLocks waiter) {
+        return tryAcquireLocksIf(
+                List.of(getWaitPrefix(waiter.getConnectionId()) + name),
+                waiter,
+                (transaction, _) -> !closesCycle(transaction, name, waiter.getConnectionId()));
+    }
+
+    /** Blocks, so that no later waiter finds a cycle through a wait that has ended. */
+    void deleteWait(String name, SessionLocks waiter) {
+        releaseLocks(List.of(getWaitPrefix(waiter.getConnectionId()) + name), waiter);
+    }
+
     /** Returns whether an attempt is worthwhile, judging by the local snapshot. It sends no message. */
     boolean isProbablyFree(String name) {
         try (Transaction snapshot = transactionManager.beginLocalRead()) {
@@ -163,6 +181,39 @@ public final class NamedLockService implements AutoCloseable {
     @Override
     public void close() {
         MoreExecutors.shutdownAndAwaitTermination(reconciler, Duration.ofSeconds(2));
+    }
+
+    private boolean closesCycle(Transaction transaction, String name, long waiterConnectionId) {
+        Set<Long> visitedConnectionIds = new HashSet<>();
+        Optional<LockRecord> holder = readValidRecord(transaction, name);
+        while (holder.isPresent() && visitedConnectionIds.add(holder.get().connectionId())) {
+            holder = findAwaitedName(transaction, holder.get())
+                    .flatMap(awaitedName -> readValidRecord(transaction, awaitedName));
+        }
+        return visitedConnectionIds.contains(waiterConnectionId);
+    }
+
+    /** Ignores the waits that the session of {@code holder} has left on another node. */
+    private Optional<String> findAwaitedName(Transaction transaction, LockRecord holder) {
+        byte[] prefix = encodeKey(getWaitPrefix(holder.connectionId()));
+        try (Cursor cursor =
+                transaction.scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
+            while (cursor.next()) {
+                if (LockRecord.decode(cursor.getValue()).memberId() == holder.memberId()) {
+                    return Optional.of(decodeName(cursor.getKey(), prefix));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The names of locks are in lower case, so none starts with this. */
+    private static String getWaitPrefix(long connectionId) {
+        return "WAIT " + connectionId + " ";
+    }
+
+    private static String decodeName(byte[] key, byte[] prefix) {
+        return new String(key, prefix.length, key.length - prefix.length, UTF_8);
     }
 
     /** A session that returns to this node replaces the claims that it left here. */
@@ -233,8 +284,7 @@ public final class NamedLockService implements AutoCloseable {
                 Cursor cursor =
                         snapshot.scan(keyPrefix, Keys.getPrefixEnd(keyPrefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
-                byte[] key = cursor.getKey();
-                String name = new String(key, keyPrefix.length, key.length - keyPrefix.length, UTF_8);
+                String name = decodeName(cursor.getKey(), keyPrefix);
                 if (isLocal(LockRecord.decode(cursor.getValue())) && !claims.containsKey(name)) {
                     names.add(name);
                 }

@@ -51,7 +51,8 @@ public final class SessionLocks {
     }
 
     /**
-     * Returns false once {@code timeout} has passed; a negative one is infinite.
+     * Returns false once {@code timeout} has passed; a negative one is infinite. Throws error 3058 if the wait would
+     * close a cycle.
      *
      * @param sleeper waits between attempts, and throws if the statement is killed
      */
@@ -61,6 +62,23 @@ public final class SessionLocks {
             addNames(List.of(name));
             return true;
         }
+        if (!hasLocks() || timeout.isZero()) {
+            return pollLock(name, timeout, sleeper);
+        }
+        if (pollLock(name, Duration.ZERO, sleeper)) {
+            return true;
+        }
+        if (!service.tryRecordWait(name, this)) {
+            throw new SqlException(ErrorCode.USER_LOCK_DEADLOCK);
+        }
+        try {
+            return pollLock(name, timeout, sleeper);
+        } finally {
+            service.deleteWait(name, this);
+        }
+    }
+
+    private boolean pollLock(String name, Duration timeout, Consumer<Duration> sleeper) {
         List<String> names = List.of(name);
         return acquireLocks(
                 names,

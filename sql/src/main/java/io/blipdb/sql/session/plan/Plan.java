@@ -99,10 +99,7 @@ public record Plan(
         if (getKind() == ExecutableStatement.Kind.READ || hasLockingRead) {
             return isContended && !hasLockingRead ? StatementKind.CONTENDED_QUERY : StatementKind.QUERY;
         }
-        if (executable.generatesAllKeys()) {
-            return StatementKind.APPEND;
-        }
-        return isContended ? StatementKind.CONTENDED_WRITE : StatementKind.WRITE;
+        return executable.generatesAllKeys() ? StatementKind.APPEND : StatementKind.WRITE;
     }
 
     public boolean changesData() {

@@ -86,6 +86,16 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public boolean isSnapshotPinned() {
+        return replicated.isSnapshotPinned();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return replicated.isFenced();
+    }
+
+    @Override
     public void setLockWaitTimeout(Duration timeout) {
         replicated.setLockWaitTimeout(timeout);
     }

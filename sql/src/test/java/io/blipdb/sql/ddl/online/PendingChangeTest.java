@@ -238,8 +238,9 @@ class PendingChangeTest {
 
     @Test
     void childInsertedAgainstTheOldKeyspaceOfARebuiltParentFails() {
-        client.execute("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
-        client.execute("BEGIN; INSERT INTO t VALUES (3, 3, 0)");
+        client.execute("ALTER TABLE t MODIFY id INT AUTO_INCREMENT, ADD FOREIGN KEY (a) REFERENCES parent (id)");
+        // With a generated key the DELETE does not wait, so certification alone decides.
+        client.execute("BEGIN; INSERT INTO t (a, b) VALUES (3, 0)");
 
         database.connect().execute("ALTER TABLE parent ADD twice INT AS (id * 2); DELETE FROM parent WHERE id = 3");
 

@@ -25,9 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrentWriteTest {
     private static final String BUY = "UPDATE events SET remaining = remaining - 1 WHERE id = 1 AND remaining >= 1";
 
-    /** After a first lock, an increment is a delta although its counter is not hot. */
-    private static final String BEGIN_WITH_LOCK = "BEGIN; SELECT id FROM events WHERE id = 0 FOR SHARE; ";
-
     private final TestDatabase database = new TestDatabase();
     private final SqlEngine secondEngine = new SqlEngine(
             database.getTransactionManager(),
@@ -36,6 +33,7 @@ class ConcurrentWriteTest {
             Map::of);
     private final TestConnection first = database.connect();
     private final TestConnection second = new TestConnection(secondEngine);
+    private final HotCounter counter = new HotCounter(database, "events", "price = -price, changed = changed");
 
     @BeforeEach
     void createTables() {
@@ -57,10 +55,8 @@ class ConcurrentWriteTest {
 
     @Test
     void concurrentIncrementsCommuteWithEachOtherAndWithReadersOfOtherColumns() {
-        for (TestConnection buyer : List.of(first, second)) {
-            buyer.execute(BEGIN_WITH_LOCK + "SELECT price FROM events WHERE id = 1; " + BUY
-                    + "; INSERT INTO orders (event_id) VALUES (1)");
-        }
+        String sale = "BEGIN; SELECT price FROM events WHERE id = 1; " + BUY + "; INSERT INTO orders (event_id) VALUES (1)";
+        counter.beginWithDeltas(Map.of(first, sale, second, sale));
         assertThat(second.commitWithoutReplay()).isZero();
         assertThat(first.commitWithoutReplay()).isZero();
 
@@ -72,7 +68,7 @@ class ConcurrentWriteTest {
     @ParameterizedTest
     @ValueSource(strings = {BUY, "UPDATE events SET remaining = remaining - 1 WHERE id = 1"})
     void guardOrCheckIsEvaluatedAgainAtCommit(String decrement) {
-        first.execute(BEGIN_WITH_LOCK + decrement + "; INSERT INTO orders (event_id) VALUES (1)");
+        counter.beginWithDeltas(Map.of(first, "BEGIN; " + decrement + "; INSERT INTO orders (event_id) VALUES (1)"));
         second.execute(decrement + ";" + decrement);
 
         assertThat(first.commitWithoutReplay()).isEqualTo(1213);
@@ -91,7 +87,7 @@ class ConcurrentWriteTest {
             })
     void otherFormsOfAnIncrementCommute(String form) {
         String decrement = "UPDATE events SET remaining = " + form;
-        first.execute(BEGIN_WITH_LOCK + decrement);
+        counter.beginWithDeltas(Map.of(first, "BEGIN; " + decrement));
         second.execute("SET innodb_lock_wait_timeout = 1; " + decrement);
         assertThat(first.commitWithoutReplay()).isZero();
         assertThat(first.queryRow("SELECT remaining FROM events")).isEqualTo("0");
@@ -120,22 +116,7 @@ class ConcurrentWriteTest {
         String increment = "UPDATE events SET remaining = remaining + 1 WHERE id = 1";
         String sale = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; " + increment
                 + "; SELECT COUNT(*) FROM orders; INSERT INTO orders (note) VALUES (1)";
-        second.execute("SET innodb_lock_wait_timeout = 1");
-        // The key is hot for a few seconds after conflicts in quick succession, which a stalled machine can miss.
-        boolean isConcurrent = false;
-        for (int attempt = 0; attempt < 30 && !isConcurrent; attempt++) {
-            List.of(first, second).forEach(connection -> connection.execute("ROLLBACK"));
-            for (int round = 0; round < 8; round++) {
-                first.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM events WHERE id = 1");
-                second.execute(increment);
-                assertThat(first.getErrorNumber("DELETE FROM events WHERE id = 1"))
-                        .isEqualTo(1213);
-            }
-            first.execute(sale);
-            isConcurrent =
-                    second.submit(sale).handle((_, failure) -> failure == null).join();
-        }
-        assertThat(isConcurrent).isTrue();
+        counter.beginWithDeltas(Map.of(first, sale, second, sale));
         first.execute("COMMIT");
         assertThat(second.commitWithoutReplay()).isEqualTo(1213);
     }
@@ -146,9 +127,10 @@ class ConcurrentWriteTest {
                 .isZero();
     }
 
-    @Test
-    void firstIncrementOfACounterThatIsNotHotExcludesOtherIncrements() {
-        first.execute("BEGIN; " + BUY);
+    @ParameterizedTest
+    @ValueSource(strings = {"", "SELECT id FROM events WHERE id = 0 FOR SHARE; "})
+    void incrementOfACounterThatIsNotHotExcludesOtherIncrements(String earlierStatement) {
+        first.execute("BEGIN; " + earlierStatement + BUY);
 
         assertThat(second.getErrorNumber("SET innodb_lock_wait_timeout = 1; " + BUY))
                 .isEqualTo(1205);

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
@@ -11,15 +12,14 @@ import org.junit.jupiter.api.Test;
 /** The row count of a guarded delta is a read, which a rollback to a savepoint does not undo. */
 class RolledBackDeltaTest {
     private static final String SELL = "UPDATE event SET sold = sold + 1 WHERE id = 1 AND sold + 1 <= capacity";
-
-    /** After a first lock, an increment is a delta although its counter is not hot. */
-    private static final String BEGIN = "BEGIN; SELECT id FROM event WHERE id = 0 FOR SHARE; ";
+    private static final String BEGIN_SALE = "BEGIN; SAVEPOINT s; " + SELL;
 
     @AutoClose
     private final TestDatabase database = new TestDatabase();
 
     private final TestConnection first = database.connect();
     private final TestConnection second = database.connect();
+    private final HotCounter counter = new HotCounter(database, "event", "capacity = -capacity");
 
     @BeforeEach
     void createTables() {
@@ -33,17 +33,19 @@ class RolledBackDeltaTest {
 
     @Test
     void guardColumnThatTheDeltaDoesNotChangeStaysCertified() {
-        first.execute(BEGIN + "SAVEPOINT s; " + SELL + "; ROLLBACK TO s");
-        second.execute(
-                BEGIN + "SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1; COMMIT");
+        counter.beginWithDeltas(Map.of(
+                first, BEGIN_SALE,
+                second, "BEGIN; SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1"));
+        first.execute("ROLLBACK TO s");
+        second.execute("COMMIT");
 
         assertThat(first.getErrorNumber("INSERT INTO hold VALUES (1); COMMIT")).isEqualTo(1213);
     }
 
     @Test
     void snapshotDoesNotAdvanceToAStateInWhichTheGuardIsFalse() {
-        first.execute(BEGIN + "SAVEPOINT s; " + SELL);
-        second.execute(BEGIN + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
+        counter.beginWithDeltas(Map.of(first, BEGIN_SALE, second, BEGIN_SALE));
+        second.execute("UPDATE flag SET is_set = 1; COMMIT");
 
         assertThat(first.getErrorNumber("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
                 .isEqualTo(1213);
@@ -51,8 +53,9 @@ class RolledBackDeltaTest {
 
     @Test
     void snapshotAdvancesToAStateInWhichTheGuardStillHolds() {
-        first.execute("UPDATE event SET capacity = 2; " + BEGIN + "SAVEPOINT s; " + SELL);
-        second.execute(BEGIN + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
+        first.execute("UPDATE event SET capacity = 2");
+        counter.beginWithDeltas(Map.of(first, BEGIN_SALE, second, BEGIN_SALE));
+        second.execute("UPDATE flag SET is_set = 1; COMMIT");
 
         assertThat(first.queryRow("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
                 .isEqualTo("1");
