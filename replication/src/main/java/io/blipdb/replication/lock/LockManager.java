@@ -180,6 +180,11 @@ public final class LockManager {
         return denied;
     }
 
+    /** Returns whether a denied {@code range} has a key that another transaction has locked, and not only a gap. */
+    public boolean hasLockedKey(LockOwner owner, Access range) {
+        return table.hasLockedKey(owner.id, range);
+    }
+
     public Availability getAvailability(LockOwner owner, Access lock) {
         if (isHeld(owner, lock)) {
             return Availability.HELD;

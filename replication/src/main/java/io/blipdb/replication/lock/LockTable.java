@@ -114,6 +114,17 @@ final class LockTable {
                         && !lock.mode.isCompatibleWith(mode));
     }
 
+    /** Returns whether another transaction holds a conflicting lock on a single key of {@code range}. */
+    boolean hasLockedKey(long transactionId, Access range) {
+        RowLockMode mode = RowLockMode.of(range);
+        return queues.hasLock(
+                range,
+                lock -> lock.holder.transactionId != transactionId
+                        && lock.isGranted
+                        && lock.access.end() == null
+                        && !lock.mode.isCompatibleWith(mode));
+    }
+
     /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */
     @Nullable
     Access findBlockingLock(LockHolder holder) {

@@ -39,6 +39,12 @@ final class SharedLockTable {
                         || current.hasConflict(transactionId, access, true));
     }
 
+    /** A request for {@code range} has prepared the search, unless many other locks have been taken since. */
+    boolean hasLockedKey(long transactionId, Access range) {
+        return readOptimistically(
+                current -> !current.getQueues().needsPreparation(range) && current.hasLockedKey(transactionId, range));
+    }
+
     boolean hasHolder(long transactionId, Predicate<LockHolder> predicate) {
         return readOptimistically(current -> {
             LockHolder holder = current.findHolder(transactionId);

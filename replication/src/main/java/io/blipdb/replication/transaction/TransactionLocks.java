@@ -269,8 +269,7 @@ final class TransactionLocks {
     private boolean locksPlainReads() {
         return switch (settings.getStatementKind()) {
             case QUERY, CONTENDED_QUERY -> false;
-            case WRITE, APPEND ->
-                claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
+            case WRITE, APPEND -> claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             case AUTOCOMMIT ->
                 (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
                         && statement.hasWrites();
@@ -288,14 +287,14 @@ final class TransactionLocks {
         return availability == Availability.HELD;
     }
 
-    /** Returns whether the lock is held. A range that is not available is left to certification. */
+    /** Returns whether the lock is held. A range that overlaps only other ranges is left to certification. */
     private boolean claimImmediately(Access access) {
         if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
         if (deniedLocks == null || !deniedLocks.contains(access)) {
             claims.immediateLocks.add(access);
-        } else if (access.end() == null) {
+        } else if (access.end() == null || manager.hasLockedKey(settings.getLockOwner(), access)) {
             isConfirming = true;
             throw new TransactionException(Reason.LOCK_NOT_AVAILABLE, "The row is locked");
         }

@@ -64,6 +64,20 @@ class CurrentReadTest {
                 .isEqualTo(3572);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO hold VALUES (7, 7, 0)                 | event_id = 7 | 3572
+            INSERT INTO hold VALUES (7, 7, 0)                 | id > 5       | 3572
+            INSERT INTO hold VALUES (7, 7, 0)                 | event_id = 8 | 0
+            SELECT id FROM hold WHERE event_id = 7 FOR UPDATE | event_id = 7 | 0
+            """)
+    void nowaitFailsForAnUncommittedRowInItsRange(String statement, String condition, int expectedError) {
+        first.execute("BEGIN; " + statement);
+
+        assertThat(second.getErrorNumber("BEGIN; SELECT id FROM hold WHERE " + condition + " FOR UPDATE NOWAIT"))
+                .isEqualTo(expectedError);
+    }
+
     @Test
     void consistentSnapshotConflictsInsteadOfMoving() {
         first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; START TRANSACTION WITH CONSISTENT SNAPSHOT");
@@ -104,7 +118,9 @@ class CurrentReadTest {
     void skipLockedFailsInsteadOfSkippingFreeRowsWhenTheLockTableIsFull() {
         first.execute("CREATE TABLE job (name VARBINARY(3000) PRIMARY KEY)");
         first.execute("INSERT INTO job VALUES "
-                + IntStream.range(0, 3000).mapToObj(id -> "(RPAD(" + id + ", 3000, 'x'))").collect(joining(",")));
+                + IntStream.range(0, 3000)
+                        .mapToObj(id -> "(RPAD(" + id + ", 3000, 'x'))")
+                        .collect(joining(",")));
 
         assertThat(first.getErrorNumber("BEGIN; SELECT COUNT(*) FROM job FOR UPDATE SKIP LOCKED"))
                 .isEqualTo(1206);
@@ -132,6 +148,8 @@ class CurrentReadTest {
     /** Of these 1,000 rows, only the last has nothing remaining. */
     private void insertHolds() {
         first.execute("INSERT INTO hold VALUES "
-                + IntStream.rangeClosed(3, 1002).mapToObj(id -> "(" + id + ", 3, " + (1002 - id) + ")").collect(joining(",")));
+                + IntStream.rangeClosed(3, 1002)
+                        .mapToObj(id -> "(" + id + ", 3, " + (1002 - id) + ")")
+                        .collect(joining(",")));
     }
 }

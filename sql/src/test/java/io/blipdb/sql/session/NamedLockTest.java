@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
@@ -8,6 +7,7 @@ import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,8 @@ class NamedLockTest {
         other.execute("DO GET_LOCK('b', 0)");
 
         assertThat(holder.queryRow("SELECT GET_LOCK('b', 0.05)")).isEqualTo("0");
-        assertThat(other.queryRow("SELECT GET_LOCK('a', 0.05), RELEASE_ALL_LOCKS()")).isEqualTo("0|1");
+        assertThat(other.queryRow("SELECT GET_LOCK('a', 0.05), RELEASE_ALL_LOCKS()"))
+                .isEqualTo("0|1");
     }
 
     @Test

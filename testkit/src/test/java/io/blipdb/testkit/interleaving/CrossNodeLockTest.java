@@ -112,7 +112,8 @@ class CrossNodeLockTest {
                 SELECT id FROM seat WHERE id = 1 FOR UPDATE;
                 UPDATE seat SET code = code - 2 WHERE id = 2 AND code >= 2""");
 
-        assertThat(tryStatement(second, "SELECT id FROM seat WHERE id = 2 FOR UPDATE NOWAIT").errorNumber())
+        assertThat(tryStatement(second, "SELECT id FROM seat WHERE id = 2 FOR UPDATE NOWAIT")
+                        .errorNumber())
                 .isEqualTo(Response.LOCK_NOT_AVAILABLE);
     }
 

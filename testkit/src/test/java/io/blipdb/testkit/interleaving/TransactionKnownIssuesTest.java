@@ -65,8 +65,7 @@ class TransactionKnownIssuesTest {
         Response response = tryStatement(second, claim.formatted(2800, 200));
 
         assertThat(response.errorNumber()).as("the claim").isZero();
-        assertThat(response.rows().size())
-                .isEqualTo(200);
+        assertThat(response.rows().size()).isEqualTo(200);
     }
 
     @Test

@@ -55,7 +55,8 @@ class ConcurrentWriteTest {
 
     @Test
     void concurrentIncrementsCommuteWithEachOtherAndWithReadersOfOtherColumns() {
-        String sale = "BEGIN; SELECT price FROM events WHERE id = 1; " + BUY + "; INSERT INTO orders (event_id) VALUES (1)";
+        String sale =
+                "BEGIN; SELECT price FROM events WHERE id = 1; " + BUY + "; INSERT INTO orders (event_id) VALUES (1)";
         counter.beginWithDeltas(Map.of(first, sale, second, sale));
         assertThat(second.commitWithoutReplay()).isZero();
         assertThat(first.commitWithoutReplay()).isZero();

@@ -1,10 +1,10 @@
 package io.blipdb.sql.executor.write;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,8 +34,10 @@ class RolledBackDeltaTest {
     @Test
     void guardColumnThatTheDeltaDoesNotChangeStaysCertified() {
         counter.beginWithDeltas(Map.of(
-                first, BEGIN_SALE,
-                second, "BEGIN; SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1"));
+                first,
+                BEGIN_SALE,
+                second,
+                "BEGIN; SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1"));
         first.execute("ROLLBACK TO s");
         second.execute("COMMIT");
 
