@@ -10,6 +10,6 @@
 
 **Test.** `PreparedParameterTest.stringTakesTheTypeOfItsContext`.
 
-**Still open.** `AVG(price * ?)` has four more digits than its argument, where MySQL computes nine or more.
+**Found with it.** `AVG(price * ?)` had too few digits for the same reason. The argument of `AVG` now counts as a dividend.
 
 **Cost.** Not measured.

@@ -149,7 +149,7 @@ public final class ResponseWriter {
         writer.endPacket();
         ResultDescription parameters = new ResultDescription(statement.getInitialPlan().derivedTypes().stream()
                 .map(derived -> new ResultColumn(
-                        "?", derived.type().equals(SqlType.NULL) ? DEFAULT_PARAMETER_TYPE : derived.type()))
+                        "?", derived.type().equals(SqlType.NULL) ? DEFAULT_PARAMETER_TYPE : derived.getReportedType()))
                 .toList());
         writeDefinitions(ColumnDefinitions.of(parameters, getResultCharacterSet()));
         writeDefinitions(ColumnDefinitions.of(result, getResultCharacterSet()));

@@ -74,6 +74,7 @@ public final class ExpressionBinder {
     /** Binds {@code call} with its arguments in this binder's scope. */
     public Aggregate bindAggregate(
             ExpressionNode.AggregateCall call, Function<List<Expression>, Aggregate> distinctCountFactory) {
+        deriveParameterTypes(call);
         List<Expression> arguments = bindAll(call.arguments());
         List<SortKey> sortKeys = call.orderBy().stream()
                 .map(item -> new SortKey(bindSortKey(item.expression(), arguments), item.descending()))

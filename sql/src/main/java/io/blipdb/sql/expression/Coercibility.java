@@ -13,6 +13,11 @@ public enum Coercibility {
     NUMERIC,
     IGNORABLE;
 
+    /** Returns whether the collation of a column takes precedence over that of a string with this coercibility. */
+    public boolean yieldsToColumn() {
+        return this == SYSTEM_CONSTANT || this == LITERAL;
+    }
+
     /** Returns this coercibility if {@code type} has a collation, and otherwise the one that the type implies. */
     public Coercibility adjustTo(SqlType type) {
         if (type.kind() == TypeKind.NULL) {

@@ -14,6 +14,8 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Inserts implicit conversions into expressions. */
 public final class Coercions {
@@ -158,11 +160,28 @@ public final class Coercions {
             Collation collation = CommonTypes.findCollation(operand.type());
             if (collation != null && operand.coercibility() == strongest) {
                 Collation common = isFirst ? collation : CommonTypes.findCommonCollation(resolved, collation);
+                if (common == null && strongest == Coercibility.LITERAL) {
+                    common = findComputedCollation(operands);
+                }
                 resolved = common == null ? conflictHandler.apply(resolved, collation) : common;
                 isFirst = false;
             }
         }
         return resolved;
+    }
+
+    /**
+     * Returns the only collation of the coercible {@code operands} that vary by row, or null. It prevails over that of a
+     * literal, so that a view's text can be compared under any connection collation.
+     */
+    private static @Nullable Collation findComputedCollation(List<Expression> operands) {
+        List<Collation> collations = operands.stream()
+                .filter(operand -> operand.coercibility() == Coercibility.LITERAL
+                        && !operand.variability().isFixedInStatement())
+                .flatMap(operand -> Stream.ofNullable(CommonTypes.findCollation(operand.type())))
+                .distinct()
+                .toList();
+        return collations.size() == 1 ? collations.getFirst() : null;
     }
 
     public static boolean isColumnAndConstant(Expression column, Expression constant) {

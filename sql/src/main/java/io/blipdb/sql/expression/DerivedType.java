@@ -2,10 +2,19 @@ package io.blipdb.sql.expression;
 
 import io.blipdb.sql.type.SqlType;
 
-/** The type that a placeholder takes from its context in the statement, and how that context uses its value. */
-public record DerivedType(SqlType type, Usage usage) {
+/**
+ * The type that a placeholder takes from its context in the statement, and how that context uses its value.
+ *
+ * @param needsUnsignedRange whether the placeholder stands for a whole value that can exceed 2^63 - 1
+ */
+public record DerivedType(SqlType type, Usage usage, boolean needsUnsignedRange) {
     /** The type of a placeholder whose context implies none. */
-    public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND);
+    public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND, false);
+
+    /** Returns the type that PREPARE reports. Connector/J sends a negative number for an unsigned one as a large number. */
+    public SqlType getReportedType() {
+        return type.unsigned() && !needsUnsignedRange ? type.withUnsigned(false) : type;
+    }
 
     /** Determines which values are converted to the derived type before the statement sees them. */
     public enum Usage {

@@ -61,7 +61,7 @@ public final class ParameterDerivation {
 
     public List<DerivedType> getTypes() {
         return IntStream.range(0, types.length)
-                .mapToObj(index -> new DerivedType(getType(index), getUsage(index)))
+                .mapToObj(index -> new DerivedType(getType(index), getUsage(index), types[index].needsUnsignedRange()))
                 .toList();
     }
 
@@ -154,6 +154,8 @@ public final class ParameterDerivation {
             case ExpressionNode.DateArithmetic sum
             when sum.unit() != IntervalUnit.SECOND && sum.unit().compareTo(IntervalUnit.YEAR) <= 0 ->
                 deriveFromContext(sum.amount(), SqlType.BIGINT, Usage.OPERAND);
+            case ExpressionNode.AggregateCall call
+            when call.name().equalsIgnoreCase("AVG") -> call.arguments().forEach(this::markDividend);
             case ExpressionNode.FunctionCall call -> deriveArguments(call, typeResolver);
             default -> {}
         }
@@ -219,7 +221,10 @@ public final class ParameterDerivation {
 
     private void propagateType(ExpressionNode node, SqlType type, Usage usage) {
         if (node instanceof ExpressionNode.Parameter parameter) {
-            types[parameter.index()] = new DerivedType(widenType(type), usage);
+            boolean has64Bits =
+                    type.kind() == TypeKind.BIGINT || (type.kind() == TypeKind.BIT && type.length() == Long.SIZE);
+            types[parameter.index()] =
+                    new DerivedType(widenType(type), usage, type.unsigned() && has64Bits && usage != Usage.OPERAND);
         }
         for (ExpressionNode operand : listResultOperands(node)) {
             propagateType(operand, getOperandType(node, type), Usage.OPERAND);

@@ -9,9 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param lazyValue computes the element if the row does not hold it yet
  */
 public record RowValue(
-        int index, SqlType type, boolean nullable, @Nullable LazyValue lazyValue) implements Expression {
+        int index,
+        SqlType type,
+        boolean nullable,
+        Coercibility coercibility,
+        @Nullable LazyValue lazyValue) implements Expression {
+    public RowValue {
+        coercibility = coercibility.adjustTo(type);
+    }
+
     public RowValue(int index, SqlType type, boolean nullable) {
-        this(index, type, nullable, null);
+        this(index, type, nullable, Coercibility.IMPLICIT, null);
     }
 
     @Override

@@ -116,7 +116,22 @@ final class ExpressionParser {
                 && tokens.acceptAny("ALL", "ANY", "SOME")) {
             return new QuantifiedComparison(operator, left, all, QueryParser.parseSubquery(tokens));
         }
-        return new Comparison(operator, left, parsePredicate(tokens));
+        ExpressionNode right = parsePredicate(tokens);
+        return new Comparison(operator, NestedRows.flattenRow(left, right), NestedRows.flattenRow(right, left));
+    }
+
+    private static InList createInList(ExpressionNode operand, List<ExpressionNode> values, boolean negated) {
+        if (!(operand instanceof ExpressionNode.RowConstructor)) {
+            return new InList(operand, values, negated);
+        }
+        // Each call also checks that the value has the shape of the operand.
+        ExpressionNode flatOperand = operand;
+        List<ExpressionNode> flatValues = new ArrayList<>();
+        for (ExpressionNode value : values) {
+            flatOperand = NestedRows.flattenRow(operand, value);
+            flatValues.add(NestedRows.flattenRow(value, operand));
+        }
+        return new InList(flatOperand, flatValues, negated);
     }
 
     private static ExpressionNode parsePredicate(TokenCursor tokens) {
@@ -126,7 +141,7 @@ final class ExpressionParser {
             List<ExpressionNode> values = OperandParser.parseParenthesizedValues(tokens);
             return values.size() == 1 && values.getFirst() instanceof ScalarSubquery(Query query)
                     ? new InSubquery(operand, query, negated)
-                    : new InList(operand, values, negated);
+                    : createInList(operand, values, negated);
         }
         if (tokens.accept("BETWEEN")) {
             ExpressionNode low = ArithmeticParser.parseArithmetic(tokens);

@@ -29,6 +29,18 @@ class CollationStatementTest {
     }
 
     @Test
+    void literalOfAViewIsComparableUnderAnotherCollation() {
+        TestConnection client = database.connect();
+        client.execute("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci; CREATE VIEW v AS SELECT 'open' AS state");
+        client.execute("SET NAMES utf8mb4 COLLATE utf8mb4_0900_as_cs");
+
+        assertThat(
+                        client.queryRow(
+                                "SELECT state = 'OPEN', 'OPEN' IN (state, 'x'), state LIKE 'O%', CONCAT(state, 'x') = 'OPENX' FROM v"))
+                .isEqualTo("1|1|1|1");
+    }
+
+    @Test
     void newCollationIsRefusedBeforeClusterVersion3() {
         TransactionManager manager = database.overrideManager(Map.of("hasReachedVersion3", () -> false));
         var options = new SqlEngineOptions(

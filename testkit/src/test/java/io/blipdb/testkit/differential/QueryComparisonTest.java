@@ -223,4 +223,39 @@ class QueryComparisonTest {
         servers.assertSameResult(
                 ENTRIES + query.formatted("SELECT id FROM entry WHERE event_id = e.id ORDER BY RAND() LIMIT 5"));
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COUNT(*) FROM account WHERE YEAR(day) > ?",
+                "UPDATE account SET balance = IF(id = 1, ?, NULL)"
+            })
+    void negativeParameterKeepsItsSign(String sql) throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE account (id INT PRIMARY KEY, day DATE, balance BIGINT UNSIGNED);
+                    INSERT INTO account VALUES (1, '2024-01-05', 10)""");
+            try (var statement = session.connection().prepareStatement(sql)) {
+                statement.setObject(1, -3);
+                return statement.execute() && statement.getResultSet().next()
+                        ? statement.getResultSet().getString(1)
+                        : "no row";
+            } catch (SQLException error) {
+                return "error " + error.getErrorCode();
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ((1, 2), 3) = ((1, 2), 3), ((1, 2), 3) < ((1, 3), 0), ((1, NULL), 3) <> ((1, 2), 4)",
+                "SELECT id FROM entry WHERE ((id, event_id), 1) IN (((11, 1), 1), ((12, 1), 1))",
+                "SELECT ((1, 2), 3) = (1, (2, 3))",
+                "PREPARE mean FROM 'SELECT ROUND(AVG(id * ?), 12) FROM event WHERE id IN (0, 1, 3)'; SET @factor = 1.1; EXECUTE mean USING @factor"
+            })
+    void nestedRowsAndAveragesOfParametersHaveTheValuesOfMySql(String script) throws Exception {
+        servers.assertSameResult(ENTRIES + script);
+    }
 }

@@ -4,6 +4,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
@@ -16,6 +17,11 @@ public record ScalarSubquery(RowSource source, Expression column) implements Exp
     @Override
     public SqlType type() {
         return column.type().withoutTruthMarker();
+    }
+
+    @Override
+    public Coercibility coercibility() {
+        return column.coercibility();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.subquery;
 
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
@@ -16,6 +17,11 @@ public record UncorrelatedValue(Expression expression, int stateSlot) implements
     @Override
     public boolean nullable() {
         return expression.nullable();
+    }
+
+    @Override
+    public Coercibility coercibility() {
+        return expression.coercibility();
     }
 
     @Override

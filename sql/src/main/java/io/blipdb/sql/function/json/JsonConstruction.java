@@ -2,6 +2,7 @@ package io.blipdb.sql.function.json;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -39,6 +40,7 @@ public final class JsonConstruction {
                 "json_pretty",
                 1,
                 call -> Derivation.of(SqlType.JSON_TEXT)
+                        .withCoercibility(Coercibility.LITERAL)
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> JsonWriter.formatPretty(document)));
         registry.define(
                 "json_quote",
@@ -127,7 +129,7 @@ public final class JsonConstruction {
         if (call.getType(0).isNumeric() || call.getType(0).isTemporal()) {
             throw new SqlException(ErrorCode.INCORRECT_TYPE, 1, call.name());
         }
-        return Derivation.of(SqlType.ofString(length, Collation.UTF8MB4_BIN));
+        return Derivation.of(SqlType.ofString(length, Collation.UTF8MB4_BIN)).withCoercibility(Coercibility.LITERAL);
     }
 
     private static String requireText(Object value, Call call) {

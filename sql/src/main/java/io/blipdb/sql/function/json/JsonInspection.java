@@ -62,6 +62,7 @@ public final class JsonInspection {
                 "json_type",
                 1,
                 call -> Derivation.of(SqlType.ofVarchar(17, Collation.UTF8MB4_BIN))
+                        .withCoercibility(Coercibility.LITERAL)
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> getTypeName(document)));
         registry.define("json_valid", 1, JsonInspection::bindValidity);
     }

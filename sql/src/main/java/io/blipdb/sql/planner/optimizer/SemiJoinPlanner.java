@@ -66,6 +66,7 @@ public final class SemiJoinPlanner {
     private Optional<Restriction> restrictOuterColumn(Conjunct.Equality equality) {
         if (!(equality.left().expression() instanceof RowValue inner)
                 || !(equality.right().expression() instanceof RowValue outer)
+                || outer.coercibility().yieldsToColumn()
                 || !isUncorrelated(equality.left().dependencies())
                 || equality.right().dependencies() != Dependencies.OUTER) {
             return Optional.empty();

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;
@@ -12,6 +13,7 @@ import io.blipdb.sql.executor.operator.Distinct;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.MultisetFilter;
 import io.blipdb.sql.executor.operator.Projection;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
@@ -22,6 +24,7 @@ import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,8 +60,34 @@ public final class SetRelation implements Relation {
                 type = CommonTypes.unify(type, column.type());
                 nullable |= column.nullable();
             }
-            columns.add(new RelationColumn(first.description().name(), state.allocateValue(type, nullable)));
+            int position = columns.size();
+            List<RowValue> values = operands.stream()
+                    .map(operand -> operand.getColumns().get(position).toValue())
+                    .toList();
+            Coercibility strongest = Collections.min(Lists.transform(values, RowValue::coercibility));
+            columns.add(new RelationColumn(
+                    new ResultColumn(
+                            first.description().name(),
+                            applyStrongestCollation(type, values, strongest),
+                            nullable,
+                            null),
+                    state.allocateSlot(),
+                    strongest == Coercibility.NUMERIC ? Coercibility.LITERAL : strongest));
         }
+    }
+
+    /** A literal yields to the collation of a column, unless the column's character set could lack its characters. */
+    private static SqlType applyStrongestCollation(SqlType type, List<RowValue> values, Coercibility strongest) {
+        SqlType decisive = values.stream()
+                .filter(value -> value.coercibility() == strongest)
+                .map(RowValue::type)
+                .reduce(SqlType.NULL, CommonTypes::unify);
+        return type.isString()
+                        && decisive.isString()
+                        && decisive.collation().getCharacterSet()
+                                == type.collation().getCharacterSet()
+                ? type.withCollation(decisive.collation())
+                : type;
     }
 
     /** Only table columns are checked, because a result column does not tell how strong any other's collation is. */

@@ -149,7 +149,9 @@ public final class SubqueryPlanner {
     private List<Restriction> restrictToOperands(List<Expression> operands) {
         List<Restriction> restrictions = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            IndexProbe probe = IndexProbe.create(columns.get(index).type(), operands.get(index), true);
+            IndexProbe probe = columns.get(index).coercibility().yieldsToColumn()
+                    ? null
+                    : IndexProbe.create(columns.get(index).type(), operands.get(index), true);
             if (probe != null) {
                 restrictions.add(Restriction.of(new ColumnPredicate(
                         columns.get(index).index(), new PointCondition.AnyOf(List.of(probe)), Dependencies.OUTER)));

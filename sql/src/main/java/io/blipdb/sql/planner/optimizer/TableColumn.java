@@ -58,6 +58,7 @@ public record TableColumn(SourceTable table, int position) {
                 value.index(),
                 value.type(),
                 value.nullable() || table.isOuterJoined(),
+                value.coercibility(),
                 table.getRelation().findLazyValue(position));
     }
 

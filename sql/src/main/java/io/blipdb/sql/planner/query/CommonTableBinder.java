@@ -117,9 +117,7 @@ final class CommonTableBinder {
             }
             SetRelation result = uniteAnchors(hasDistinctSteps() ? 0 : chain.distinctCount());
             List<RelationColumn> columns = result.getColumns().stream()
-                    .map(column -> new RelationColumn(
-                            column.description().name(),
-                            new RowValue(column.slot(), column.description().type(), true)))
+                    .map(column -> column.copyAsNullable(column.slot()))
                     .toList();
             return new ComputedRelation(columns, ComputedRelation.UNKNOWN_ROW_COUNT, () -> buildUnion(result));
         }
@@ -139,8 +137,7 @@ final class CommonTableBinder {
             operandRecurses = true;
             queries.markDependencies(enclosingScope, Dependencies.NONE);
             List<RelationColumn> columns = uniteAnchors(0).getColumns().stream()
-                    .map(RelationColumn::description)
-                    .map(column -> new RelationColumn(column.name(), state.allocateValue(column.type(), true)))
+                    .map(column -> column.copyAsNullable(state.allocateSlot()))
                     .toList();
             FrameSlots slots = FrameSlots.ofColumns(Lists.transform(columns, RelationColumn::toValue));
             return new ComputedRelation(

@@ -4,13 +4,13 @@ import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.SingleRow;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.Query;
@@ -161,9 +161,11 @@ public final class QueryBinder {
             List<Projection.Computation> computations = new ArrayList<>();
             for (ExpressionNode node : row) {
                 Expression expression = Coercions.materialize(scope.bindExpression(node));
-                RowValue value = state.allocateValue(expression.type(), expression.nullable());
-                columns.add(new RelationColumn("column_" + columns.size(), value));
-                computations.add(new Projection.Computation(value.index(), expression));
+                int slot = state.allocateSlot();
+                ResultColumn description =
+                        new ResultColumn("column_" + columns.size(), expression.type(), expression.nullable(), null);
+                columns.add(new RelationColumn(description, slot, expression.coercibility()));
+                computations.add(new Projection.Computation(slot, expression));
             }
             rows.add(new ComputedRelation(columns, 1, () -> Projection.of(new SingleRow(), computations)));
         }

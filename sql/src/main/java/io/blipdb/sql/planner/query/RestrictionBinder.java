@@ -5,6 +5,7 @@ import io.blipdb.sql.executor.scan.IndexProbe;
 import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.executor.scan.PointCondition;
+import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.ComparisonOperands;
@@ -40,6 +41,45 @@ final class RestrictionBinder {
     }
 
     Restriction deriveRestriction(ExpressionNode node) {
+        return changesIndexedCollation(node) ? Restriction.NONE : restrictCondition(node);
+    }
+
+    /**
+     * Returns whether the test {@code node} may compare a functional key part in another collation than its own. Its
+     * expression can be coercible, like JSON text, whereas an index probe assumes the precedence of a column.
+     */
+    private boolean changesIndexedCollation(ExpressionNode node) {
+        if (node instanceof ExpressionNode.Logical
+                || node instanceof ExpressionNode.Unary
+                || node instanceof ExpressionNode.IsNull) {
+            return false;
+        }
+        List<ExpressionNode> operands = ExpressionNodes.getChildren(node).stream()
+                .flatMap(child -> ConditionBinder.getElements(child).stream())
+                .toList();
+        for (ExpressionNode operand : operands) {
+            if (operand instanceof ExpressionNode.ColumnReference
+                    || operand instanceof ExpressionNode.Literal
+                    || operand instanceof ExpressionNode.Parameter
+                    || new IndexedExpressions(scope).findColumn(operand) == null) {
+                continue;
+            }
+            Expression indexed = scope.bindExpression(operand);
+            if (indexed.coercibility().yieldsToColumn()
+                    && (SubqueryBinder.isSubquery(node)
+                            || Coercions.resolveResultCollation(
+                                            operands.stream()
+                                                    .map(scope::bindExpression)
+                                                    .toList(),
+                                            indexed.type().collation())
+                                    != indexed.type().collation())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Restriction restrictCondition(ExpressionNode node) {
         return switch (node) {
             case ExpressionNode.Logical logical
             when logical.operator() == LogicalOperator.AND ->
@@ -256,7 +296,9 @@ final class RestrictionBinder {
         TableColumn column = node instanceof ExpressionNode.ColumnReference
                 ? scope.findColumn(node)
                 : new IndexedExpressions(scope).findColumn(node);
-        if (column == null || !scope.isReadUnchanged(column)) {
+        if (column == null
+                || !scope.isReadUnchanged(column)
+                || column.toValue().coercibility().yieldsToColumn()) {
             return Restriction.NONE;
         }
         RowValue value = column.toValue();

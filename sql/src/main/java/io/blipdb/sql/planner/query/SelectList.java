@@ -153,7 +153,7 @@ final class SelectList {
                 (bound.dependencies() & Dependencies.COMPUTED) == 0 ? describeOrigin(nodes.get(outputs.size())) : null);
         boolean isDeterministic = (bound.dependencies() & (Dependencies.COMPUTED | Dependencies.VOLATILE)) == 0;
         outputs.add(new OutputColumn(
-                new RelationColumn(description, slot),
+                new RelationColumn(description, slot, expression.coercibility()),
                 expression,
                 isDeterministic ? inputColumns : null,
                 ExpressionNodes.containsMatch(nodes.get(outputs.size()), SubqueryBinder::isSubquery)));

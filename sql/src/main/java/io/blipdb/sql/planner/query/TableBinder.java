@@ -202,7 +202,8 @@ final class TableBinder {
         return new DerivedRelation(
                 query,
                 renameColumns(query, view.columnNames()).getColumns().stream()
-                        .map(column -> new RelationColumn(column.description().asColumnOf(view.name()), column.slot()))
+                        .map(column -> new RelationColumn(
+                                column.description().asColumnOf(view.name()), column.slot(), column.coercibility()))
                         .toList());
     }
 
@@ -273,7 +274,8 @@ final class TableBinder {
             ResultColumn description = source.description();
             columns.add(new RelationColumn(
                     new ResultColumn(name, description.type(), description.nullable(), description.origin()),
-                    source.slot()));
+                    source.slot(),
+                    source.coercibility()));
         }
         return new DerivedRelation(query, columns);
     }
