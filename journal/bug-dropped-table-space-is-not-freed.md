@@ -27,4 +27,4 @@ the whole store, and turning compaction off whenever space is merely low, which 
 
 **Cost:** on a full volume, writes resume only after the transactions that precede a `DROP` have ended. Not measured otherwise.
 
-**Not fixed, not seen:** on a volume that is low but not full, the compaction of cause 2 still starts. It can outrun its abort if 1,024 rows exceed half the margin, which is 1 GiB from 32 GiB up.
+Cause 2 also occurred [on volumes that were not full](bug-dropped-table-compaction-exhausts-volume.md).

@@ -175,7 +175,7 @@ public final class RocksStore implements Store {
         writeBatches(RecoveryRecord.encode(recoveryPoint));
         database.execute(rocks -> {
             rateLimit.recordFlush(rocks, unflushedBytes);
-            spaceGovernor.getReclaimer().recordFlush(sequence);
+            spaceGovernor.getReclaimer().recordFlush(rocks, sequence);
             spaceGovernor.checkSnapshots(rocks);
             return true;
         });
@@ -210,7 +210,10 @@ public final class RocksStore implements Store {
             }
         });
         database.ingestFile(file, recoveryPoint.seqno());
-        spaceGovernor.getReclaimer().recordFlush(database.execute(RocksDB::getLatestSequenceNumber));
+        database.execute(rocks -> {
+            spaceGovernor.getReclaimer().recordFlush(rocks, rocks.getLatestSequenceNumber());
+            return true;
+        });
         Directories.deleteRecursively(staging);
     }
 

@@ -5,12 +5,16 @@ import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 
 /**
  * Frees deleted data while disk space is low, by compacting the files that exist after a deletion into the last level.
@@ -29,8 +33,12 @@ final class SpaceReclaimer {
     /** Reclaiming does not empty a level of this many files during one flush. Under load, it may never end. */
     private static final int MIN_LASTING_FILE_COUNT = 8;
 
-    /** The deletions of one flush, which a snapshot below RocksDB's {@code sequence} number does not see. */
-    private record Deletion(long sequence, boolean hasRange) {}
+    /**
+     * The deletions of one flush, which a snapshot below RocksDB's {@code sequence} number does not see.
+     *
+     * @param rangeBytes the size of the deleted ranges in table files
+     */
+    private record Deletion(long sequence, boolean hasRange, long rangeBytes) {}
 
     private final Queue<Deletion> retainedDeletions = new ArrayDeque<>();
 
@@ -47,7 +55,7 @@ final class SpaceReclaimer {
 
     // Only the store's writer uses these.
     private long deletionSurplus;
-    private boolean hasRangeDeletion;
+    private final List<Mutation.DeleteRange> deletedRanges = new ArrayList<>();
 
     /**
      * Returns whether the next flush may be ingested. RocksDB puts an ingested file into the lowest empty level. From
@@ -68,7 +76,9 @@ final class SpaceReclaimer {
     void countMutations(List<Mutation> mutations) {
         for (Mutation mutation : mutations) {
             deletionSurplus += mutation instanceof Mutation.Put ? -1 : 1;
-            hasRangeDeletion |= mutation instanceof Mutation.DeleteRange;
+            if (mutation instanceof Mutation.DeleteRange range) {
+                deletedRanges.add(range);
+            }
         }
     }
 
@@ -77,13 +87,16 @@ final class SpaceReclaimer {
      *
      * @param sequence RocksDB's sequence number after the last counted mutation
      */
-    synchronized void recordFlush(long sequence) {
+    synchronized void recordFlush(RocksDB rocks, long sequence) {
         isPausedForIngestion = false;
-        if (hasRangeDeletion || deletionSurplus > 0) {
-            retainedDeletions.add(new Deletion(sequence, hasRangeDeletion));
+        if (!deletedRanges.isEmpty() || deletionSurplus > 0) {
+            long rangeBytes = deletedRanges.stream()
+                    .mapToLong(range -> measureFileBytes(rocks, range))
+                    .sum();
+            retainedDeletions.add(new Deletion(sequence, !deletedRanges.isEmpty(), rangeBytes));
         }
         deletionSurplus = 0;
-        hasRangeDeletion = false;
+        deletedRanges.clear();
     }
 
     /** RocksDB looks for expired files only when its files or options change, so the option is set repeatedly. */
@@ -110,7 +123,7 @@ final class SpaceReclaimer {
     /**
      * Returns whether the last snapshot that preceded some deletion has ended. Until then, compaction would only copy
      * the deleted data. For a range that is one compaction of all its files, which RocksDB starts by itself and can
-     * abort only between batches of rows, so on a full volume none may start.
+     * abort only between batches of rows, so none may start on a full volume, or if the copy cannot fit.
      */
     @SuppressWarnings("ReferenceEquality")
     synchronized boolean checkSnapshots(RocksDB rocks, DiskSpace space) throws RocksDBException {
@@ -119,7 +132,9 @@ final class SpaceReclaimer {
                 : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
         boolean hasReleased = retainedDeletions.removeIf(deletion -> deletion.sequence() <= oldestSequence);
         hasPendingDeletions |= hasReleased;
-        boolean mustDisable = space.isFull() && retainedDeletions.stream().anyMatch(Deletion::hasRange);
+        long copiedBytes = retainedDeletions.stream().mapToLong(Deletion::rangeBytes).sum();
+        boolean mustDisable = retainedDeletions.stream().anyMatch(Deletion::hasRange)
+                && (space.isFull() || copiedBytes > space.freeBytes() - space.getMarginBytes() / 2);
         if (mustDisable != (rocks == disabledDatabase)) {
             rocks.setOptions(MutableColumnFamilyOptions.builder()
                     .setDisableAutoCompactions(mustDisable)
@@ -133,6 +148,13 @@ final class SpaceReclaimer {
     synchronized void recordNewGeneration() {
         retainedDeletions.clear();
         hasPendingDeletions = true;
+    }
+
+    private static long measureFileBytes(RocksDB rocks, Mutation.DeleteRange range) {
+        try (var start = new Slice(range.key());
+                var end = new Slice(range.end())) {
+            return rocks.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
     }
 
     private static int countFiles(RocksDB rocks, long level) throws RocksDBException {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
 import com.google.common.io.Files;
+import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
@@ -19,12 +20,14 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DroppedTableSpaceTest {
     private static final long VOLUME_BYTES = 384L << 20;
+    private static final long LARGE_VOLUME_BYTES = 1L << 30;
     private static final int TABLE_FULL = 1114;
     private static final Duration FULL_DURATION = Duration.ofSeconds(10);
 
@@ -55,6 +58,67 @@ class DroppedTableSpaceTest {
             }
 
             waitUntil("the rows are freed", () -> measureSizeBytes(store) < VOLUME_BYTES / 16);
+        }
+    }
+
+    @Test
+    void tableThatIsLargerThanTheFreeSpaceIsNotCopiedForASnapshot(@TempDir Path directory) throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        LocalCluster cluster = Operator.createCluster(directory, 1);
+        LocalNode node = cluster.getNode("node1");
+        Path dataDirectory = node.getConfig().dataDirectory();
+        try (var _ = new LoopVolume(directory.resolve("node1.img"), dataDirectory, LARGE_VOLUME_BYTES);
+                cluster) {
+            cluster.start();
+            BookingWriter.createTable(node);
+            executeSql(node, "CREATE TABLE shop.posters (id INT PRIMARY KEY, image LONGBLOB)");
+            insertImages(node, LARGE_VOLUME_BYTES / 2);
+            flushStore(node, directory.resolve("first"));
+
+            try (Connection reader = Operator.openConnection(node)) {
+                executeSql(reader, "BEGIN");
+                executeSql(reader, "SELECT COUNT(*) FROM shop.bookings");
+                executeSql(node, "DROP TABLE shop.posters");
+                flushStore(node, directory.resolve("second"));
+
+                var stopwatch = Stopwatch.createStarted();
+                while (stopwatch.elapsed().compareTo(SNAPSHOT_DURATION) < 0) {
+                    assertThat(dataDirectory.toFile().getUsableSpace()).isGreaterThan(LARGE_VOLUME_BYTES / 32);
+                    Thread.sleep(Duration.ofMillis(5));
+                }
+                executeSql(node, "INSERT INTO shop.bookings VALUES (1)");
+            }
+
+            Path store = dataDirectory.resolve("store");
+            waitUntil("the rows are freed", () -> measureSizeBytes(store) < LARGE_VOLUME_BYTES / 16);
+        }
+    }
+
+    private static void flushStore(LocalNode node, Path backup) throws Exception {
+        new ControlClient(node.getConfig()).createBackup(backup);
+    }
+
+    private static void insertImages(LocalNode node, long totalBytes) throws Exception {
+        var random = new Random(1);
+        byte[] image = new byte[1 << 20];
+        try (Connection connection = Operator.openConnection(node);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO shop.posters VALUES (?, ?)")) {
+            for (int rowId = 0; rowId < totalBytes / image.length; rowId++) {
+                random.nextBytes(image);
+                insert.setInt(1, rowId);
+                insert.setBytes(2, image);
+                waitUntil("the row is inserted", () -> tryInsert(insert));
+            }
+        }
+    }
+
+    private static boolean tryInsert(PreparedStatement insert) {
+        try {
+            insert.execute();
+            return true;
+        } catch (SQLException refusal) {
+            assertThat(refusal.getErrorCode()).isEqualTo(TABLE_FULL);
+            return false;
         }
     }
 
