@@ -233,12 +233,7 @@ public final class Peers {
     private Map<Integer, Member> mergeMembers(Membership membership) {
         Map<Integer, Member> merged = new TreeMap<>();
         membership.listAllMembers().forEach(member -> merged.put(member.id(), member));
-        // Releases up to 0.2.0 reused ids, so a newcomer may replay entries in which they have other names.
-        boolean isFileNewer = !logCurrent
-                && config.members().stream()
-                        .filter(listed -> listed.id() == config.localId())
-                        .noneMatch(local -> merged.values().stream()
-                                .anyMatch(logged -> logged.name().equals(local.name())));
+        boolean isFileNewer = !logCurrent && predatesFile(membership);
         for (Member listed : config.members()) {
             Member logged = merged.get(listed.id());
             boolean isAccepted = logged == null
@@ -249,6 +244,20 @@ public final class Peers {
             }
         }
         return merged;
+    }
+
+    /**
+     * A joiner may replay entries in which ids have other names: those before a restore or a forced recovery, and those
+     * before a release up to 0.2.0 reused an id.
+     */
+    private boolean predatesFile(Membership membership) {
+        long clusterId = replica.getClusterId();
+        return (clusterId != Membership.NO_CLUSTER && clusterId != membership.clusterId())
+                || config.members().stream()
+                        .filter(listed -> listed.id() == config.localId())
+                        .noneMatch(local -> membership.listAllMembers().stream()
+                                .anyMatch(logged -> logged.id() == local.id()
+                                        && logged.name().equals(local.name())));
     }
 
     private void rebuildRemotes() {
