@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 
 /** A {@link Log} in segment files. This class holds the owner thread's state; {@link LogWriter} holds the disk's. */
 public final class SegmentedLog implements Log, Closeable {
+    /** Each new segment rewrites the manifest, which lists them all, so more would delay commits. */
+    private static final int MAX_BACKLOG_SEGMENT_COUNT = 4096;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
 
     private record PendingSync(long lastSeqno, long appendedBytes, long truncationCount, Runnable onDurable) {}
@@ -31,7 +34,8 @@ public final class SegmentedLog implements Log, Closeable {
     private final Queue<PendingSync> pendingSyncs = new ArrayDeque<>();
     private List<Mutation> mutations = new ArrayList<>();
     private List<Segment> segmentsWithinBudget = List.of();
-    private long retentionBytes;
+    private long spaceLimitBytes = Long.MAX_VALUE;
+    private long backlogSeqno = Long.MAX_VALUE;
     private long firstSeqno;
     private long retainedSeqno;
     private long releasedSeqno;
@@ -48,7 +52,6 @@ public final class SegmentedLog implements Log, Closeable {
     private SegmentedLog(LogDirectory directory, LogOptions options, LogExecutors executors) throws IOException {
         this.options = options;
         this.executors = executors;
-        retentionBytes = options.retentionBytes();
         ManifestStore manifestStore = new ManifestStore(directory);
         LogVerifier.Result verified = LogVerifier.verifyLog(directory, manifestStore);
         Manifest manifest = verified.manifest();
@@ -188,7 +191,13 @@ public final class SegmentedLog implements Log, Closeable {
 
     /** Lowers the disk budget to a quarter of what the log could occupy, so that old entries never fill the volume. */
     public void reportFreeSpace(long freeBytes) {
-        retentionBytes = Math.min(options.retentionBytes(), (getSizeBytes() + freeBytes) / 4);
+        spaceLimitBytes = (getSizeBytes() + freeBytes) / 4;
+        segmentsWithinBudget = List.of();
+    }
+
+    /** Keeps the entries from {@code seqno} on beyond the configured budget, as far as the free space allows. */
+    public void retainBacklog(long seqno) {
+        backlogSeqno = seqno;
         segmentsWithinBudget = List.of();
     }
 
@@ -269,12 +278,23 @@ public final class SegmentedLog implements Log, Closeable {
         }
     }
 
+    private long computeBudgetBytes(List<Segment> segments) {
+        long backlogBytes = 0;
+        for (Segment segment : segments.reversed().subList(0, Math.min(segments.size(), MAX_BACKLOG_SEGMENT_COUNT))) {
+            backlogBytes += segment.sizeBytes();
+            if (segment.firstSeqno() <= backlogSeqno) {
+                break;
+            }
+        }
+        return Math.min(spaceLimitBytes, Math.max(options.retentionBytes(), backlogBytes));
+    }
+
     private void enforceRetention() {
         List<Segment> segments = writer.getSegments();
         if (segments.equals(segmentsWithinBudget)) {
             return;
         }
-        long excessBytes = getSizeBytes() - retentionBytes;
+        long excessBytes = getSizeBytes() - computeBudgetBytes(segments);
         if (excessBytes <= 0) {
             segmentsWithinBudget = segments;
         }

@@ -87,6 +87,11 @@ public final class GroupRuntime implements Closeable {
         return log.getSizeBytes();
     }
 
+    /** See {@link SegmentedLog#retainBacklog}. Any thread may call it, also before the group is started. */
+    public void retainBacklog(long seqno) {
+        loop.execute(() -> log.retainBacklog(seqno));
+    }
+
     /** Makes durable whatever earlier calls on the group have written. It never completes after a failure. */
     public CompletableFuture<?> syncLog() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();

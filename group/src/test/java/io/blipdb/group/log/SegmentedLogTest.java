@@ -145,6 +145,20 @@ class SegmentedLogTest {
     }
 
     @Test
+    void backlogIsKeptBeyondTheBudgetOnlyWhileTheVolumeHasSpace() throws IOException {
+        LogFixture fixture = new LogFixture(directory, new LogOptions(4096, 8192, 0));
+        fixture.log.retainBacklog(300);
+        fixture.commitEntries(900, 1);
+        fixture.log.retainFrom(900);
+        fixture.commitEntries(100, 1);
+        assertThat(fixture.log.getFirstSeqno()).isBetween(2L, 300L);
+
+        fixture.log.reportFreeSpace(0);
+        fixture.commitEntries(2, 1);
+        assertThat(fixture.log.getFirstSeqno()).isGreaterThan(300);
+    }
+
+    @Test
     void readThatOverlapsATruncationReturnsTheNewEntries() throws IOException {
         LogFixture fixture = new LogFixture(directory);
         fixture.commitEntries(40, 1);

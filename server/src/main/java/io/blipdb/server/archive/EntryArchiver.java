@@ -2,6 +2,7 @@ package io.blipdb.server.archive;
 
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.storage.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,13 +13,14 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies committed entries from the log. Its backlog stays there, unpinned, so it can delay no commit. */
+/** Copies committed entries from the log. Its backlog stays there while the volume has room, so it can delay no commit. */
 final class EntryArchiver extends ArchiveTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryArchiver.class);
     private static final int MAX_FILE_BYTES = 256 << 20;
     private static final int READ_BYTES = 4 << 20;
 
     private final Path archive;
+    private final GroupRuntime runtime;
     private final ProtocolGroup group;
     private long clusterId;
     private long nextSeqno;
@@ -26,10 +28,11 @@ final class EntryArchiver extends ArchiveTask {
     private volatile long archivedSeqno;
     private volatile long lastMissingSeqno;
 
-    EntryArchiver(Path archive, ProtocolGroup group) {
+    EntryArchiver(Path archive, GroupRuntime runtime) {
         super(MAX_FILE_BYTES);
         this.archive = archive;
-        this.group = group;
+        this.runtime = runtime;
+        this.group = runtime.getGroup();
     }
 
     long getArchivedSeqno() {
@@ -80,6 +83,7 @@ final class EntryArchiver extends ArchiveTask {
         writer.syncFile();
         archivedSeqno = entries.getLast().seqno();
         nextSeqno = entries.getLast().seqno() + 1;
+        runtime.retainBacklog(nextSeqno);
         // A read also ends at the end of a log segment, so a short one does not prove that there is no backlog.
         return sizeBytes >= READ_BYTES / 2 || group.getStatus().committedSeqno() - archivedSeqno > entries.size();
     }

@@ -1,7 +1,7 @@
 package io.blipdb.server.archive;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.replication.TransactionManager;
 import java.io.Closeable;
 import java.nio.file.Path;
@@ -16,9 +16,9 @@ public final class LogArchiver implements Closeable {
     private final TimeArchiver times;
     private final List<Thread> threads;
 
-    public LogArchiver(Path archive, ProtocolGroup group, TransactionManager transactions) {
-        entries = new EntryArchiver(archive, group);
-        times = new TimeArchiver(archive, group, transactions);
+    public LogArchiver(Path archive, GroupRuntime runtime, TransactionManager transactions) {
+        entries = new EntryArchiver(archive, runtime);
+        times = new TimeArchiver(archive, runtime.getGroup(), transactions);
         threads = List.of(
                 Thread.ofPlatform().name("archive-entries").daemon().start(entries),
                 Thread.ofPlatform().name("archive-times").daemon().start(times));

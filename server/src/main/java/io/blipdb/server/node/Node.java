@@ -76,11 +76,15 @@ public final class Node {
             }
         });
         firstView.thenRunAsync(this::revokeFoundingPermit, Thread::startVirtualThread);
+        if (config.archiveDirectory().isPresent()) {
+            // Until the archive has been read, it may lack any entry.
+            runtime.retainBacklog(0);
+        }
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
         archiver = config.archiveDirectory()
                 .map(archive ->
-                        closer.register(new LogArchiver(archive, runtime.getGroup(), replica.getTransactionManager())));
+                        closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager())));
 
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(),

@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
-import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -49,64 +47,6 @@ class ResourceKnownIssuesTest {
                         .doesNotThrowAnyException();
             }
         }
-    }
-
-    @Test
-    @ExpectedFailure(issue = "archive_gets_gaps", message = "has a gap")
-    void archiveOutlastsAnOutageOfItsVolume() throws Exception {
-        Path archive = directory.resolve("archive");
-        Path backup = directory.resolve("backup");
-        try (LocalCluster original = LocalCluster.create(
-                        directory.resolve("original"),
-                        LocalCluster.createLoopbackMembers(1),
-                        Operator.ROOT_PASSWORD,
-                        Map.of(
-                                "archive_dir",
-                                "'" + archive + "'",
-                                "log_retention",
-                                "'1MiB'",
-                                "warm_up_timeout",
-                                "'0s'"));
-                LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1);
-                Connection connection = startCluster(original)) {
-            LocalNode node = original.getNode("node1");
-            var control = new ControlClient(node.getConfig());
-            control.createBackup(backup);
-            executeScript(connection, POSTER_SCHEMA);
-            // A backup flushes the store, after which the log discards what precedes it.
-            for (int index = 0; index < 6; index++) {
-                insertImages(connection, 4 << 20);
-                control.createBackup(directory.resolve("backup" + index));
-            }
-            Operator.waitUntil("the log is trimmed", () -> readLogSizeBytes(node) < 20 << 20);
-            long lastSeqno = readStatus(node, "wsrep_last_committed");
-            Files.createDirectory(archive);
-            Operator.waitUntil("the archive is current", () -> readStatus(node, "blipdb_archived_seqno") >= lastSeqno);
-
-            String config = Operator.formatConfigOption(restored.getNode("node1"));
-            Operator.runBlipDb(
-                    0, "backup", "restore", config, backup, "--archive", archive, "--until-seqno", lastSeqno);
-        }
-    }
-
-    private static Connection startCluster(LocalCluster cluster) throws Exception {
-        cluster.start();
-        return Operator.openConnection(cluster.getNodes().getLast());
-    }
-
-    private static double readLogSizeBytes(LocalNode node) throws Exception {
-        return node.getAdminClient()
-                .fetchText("/metrics")
-                .lines()
-                .filter(line -> line.startsWith("blipdb_log_size_bytes "))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static long readStatus(LocalNode node, String name) throws Exception {
-        return Long.parseLong(
-                executeSql(node, "SHOW STATUS LIKE '" + name + "'").getLast());
     }
 
     private static void insertImages(Connection connection, long totalBytes) throws Exception {
