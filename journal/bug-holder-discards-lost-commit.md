@@ -23,5 +23,5 @@ A commit is acknowledged once a quorum has synced it, and a holder may lose powe
 must truncate them and rejoin by itself, as after any crash of a sequencer, and the peers have forgotten the commit by assumption. Stopping at every such tail would make ordinary crashes need an operator. A second synced round before each
 acknowledgement would only move the gap to the members outside that round, and double the latency.
 
-Writing the commit position lazily would shorten the gap, which now reaches back to the store's last flush, but cannot close it. It was not built.
+Writing the commit position lazily would shorten the gap, which now reaches back to the store's last flush, at most 30 s, but cannot close it. It was not built: it adds a periodic write of the manifest to the commit path, and a holder that has flushed any lost commit already stops.
 `SimulatedRollbackTest.rebootedHolderOfALostCommitThatIsOnlyInItsLogStops` is expected to fail.

@@ -4,7 +4,10 @@
 two of the four voters, and the second newcomer cannot get its vote without a commit. No data is lost, and the return of either stopped member ends the wait.
 
 **Why it stays.** Once the four voters are in force, a commit may exist on the two stopped members and one other. Going on without a quorum of them is safe only if the running members can prove that the others elected nobody,
-which needs a second quorum rule in elections, commits and barriers. The alternative, giving all newcomers their votes at once, lets one absent newcomer keep the others from voting, which was the simulator's first bug. Neither was built.
+which needs a second quorum rule in elections, commits and barriers. The alternative, giving all newcomers their votes at once, lets one absent newcomer keep the others from voting, which was the simulator's first bug. The first was not built.
 `member add` adds one member and waits until it votes, so this takes a second addition while the first is not in force, or a newcomer that stops in the moment of its vote.
+
+**Attempt.** The alternative was built. The test still failed `Progress`, and `singleMemberGrowsIntoACluster` failed too, so it was reverted.
+In the test three of the five configured members have no usable copy when the two stop, since the second newcomer's disk is empty. The cluster waits as it does for two stopped members and an empty disk.
 
 **Test.** `SimulatedOperationsTest.majorityOfBothTheOldAndTheNewMembersCommitsDuringAChange` is expected to fail.

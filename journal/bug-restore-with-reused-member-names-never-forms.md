@@ -7,6 +7,6 @@ certificate and never got the new cluster's first entry. It preferred its file o
 
 **Fix.** Until its log is current, a member also prefers its file while the membership belongs to another cluster id than its own, which covers forced recovery too, or lists its name under another id.
 
-**Test.** `RestoredMembersTest`.
+**Test.** `RestoredMembersTest`. Without the fix it had not ended after 150 s; with it, it took 35 s.
 
 **Cost.** None known.

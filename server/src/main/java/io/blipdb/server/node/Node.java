@@ -83,8 +83,7 @@ public final class Node {
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
         archiver = config.archiveDirectory()
-                .map(archive ->
-                        closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager())));
+                .map(archive -> closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager())));
 
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(),

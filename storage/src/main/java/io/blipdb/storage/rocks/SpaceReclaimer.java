@@ -132,7 +132,8 @@ final class SpaceReclaimer {
                 : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
         boolean hasReleased = retainedDeletions.removeIf(deletion -> deletion.sequence() <= oldestSequence);
         hasPendingDeletions |= hasReleased;
-        long copiedBytes = retainedDeletions.stream().mapToLong(Deletion::rangeBytes).sum();
+        long copiedBytes =
+                retainedDeletions.stream().mapToLong(Deletion::rangeBytes).sum();
         boolean mustDisable = retainedDeletions.stream().anyMatch(Deletion::hasRange)
                 && (space.isFull() || copiedBytes > space.freeBytes() - space.getMarginBytes() / 2);
         if (mustDisable != (rocks == disabledDatabase)) {

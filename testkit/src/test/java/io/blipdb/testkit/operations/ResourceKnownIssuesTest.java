@@ -1,20 +1,17 @@
 package io.blipdb.testkit.operations;
 
 import static io.blipdb.testkit.operations.Operator.executeScript;
-import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import io.blipdb.server.local.LocalCluster;
-import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
