@@ -39,24 +39,6 @@ final class Failures {
         };
     }
 
-    /** Returns whether {@code error} depends on timing or load, and not on the data that its statement read. */
-    static boolean isTransient(SqlException error) {
-        return switch (error.getCode()) {
-            case LOCK_WAIT_TIMEOUT,
-                    LOCK_NOWAIT,
-                    LOCK_TABLE_FULL,
-                    USER_LOCK_DEADLOCK,
-                    QUERY_INTERRUPTED,
-                    QUERY_TIMEOUT,
-                    OUT_OF_RESOURCES,
-                    OUT_OF_SORTMEMORY,
-                    RECORD_FILE_FULL,
-                    CAPACITY_EXCEEDED,
-                    TRANS_CACHE_FULL -> true;
-            default -> false;
-        };
-    }
-
     /** Returns whether {@code failure} ends a replay for another reason than a changed response. */
     static boolean preventsReplay(Throwable failure) {
         return isUnavailability(failure)

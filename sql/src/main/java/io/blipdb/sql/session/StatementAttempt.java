@@ -215,7 +215,7 @@ final class StatementAttempt implements ResultSink {
                 digest.low(),
                 context.findStatementTime(),
                 inputs == null ? List.of() : inputs.getRecordedInputs(),
-                error != null && (Failures.isTransient(error) || request.isRefusedBatch()) ? error : null);
+                error != null && (error.isTransient() || request.isRefusedBatch()) ? error : null);
         recorder.addStatement(request, trace, inputs == null ? 0 : inputs.getSizeBytes());
         return recorder.findRecord() == null ? null : trace;
     }
@@ -313,7 +313,7 @@ final class StatementAttempt implements ResultSink {
      * them, so that a replay has the same outcome, and a denied statement may be executed again on a newer catalog.
      */
     private static boolean keepsAssignments(SqlException error) {
-        return !Failures.isTransient(error) && !Failures.isAccessDenied(error);
+        return !error.isTransient() && !Failures.isAccessDenied(error);
     }
 
     private void startResultSet(ResultDescription description) {
