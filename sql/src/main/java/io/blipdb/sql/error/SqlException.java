@@ -43,6 +43,8 @@ public class SqlException extends RuntimeException {
         return switch (code) {
             case LOCK_WAIT_TIMEOUT,
                     LOCK_NOWAIT,
+                    LOCK_TABLE_FULL,
+                    USER_LOCK_DEADLOCK,
                     QUERY_INTERRUPTED,
                     QUERY_TIMEOUT,
                     OUT_OF_RESOURCES,
