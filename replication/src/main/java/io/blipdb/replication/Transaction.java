@@ -290,6 +290,9 @@ public interface Transaction extends AutoCloseable {
      */
     void setLockStream(long channelId, int streamId);
 
+    /** Makes SKIP_LOCKED skip every row whose lock the transaction does not hold yet, as the replay of a move needs. */
+    void setSkipsUnheldRows(boolean skipsUnheldRows);
+
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
     boolean holdsLocks();
 

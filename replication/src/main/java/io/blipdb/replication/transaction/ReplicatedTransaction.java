@@ -583,6 +583,11 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public void setSkipsUnheldRows(boolean skipsUnheldRows) {
+        settings.setSkipsUnheldRows(skipsUnheldRows);
+    }
+
+    @Override
     public void setLockStream(long channelId, int streamId) {
         settings.getLockOwner().setStream(channelId, streamId);
     }

@@ -164,7 +164,10 @@ final class TransactionLocks {
                 || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
             return Availability.UNAVAILABLE;
         }
-        return manager.getAvailability(settings.getLockOwner(), access);
+        Availability availability = manager.getAvailability(settings.getLockOwner(), access);
+        return availability == Availability.UNKNOWN && settings.skipsUnheldRows()
+                ? Availability.UNAVAILABLE
+                : availability;
     }
 
     /** Takes the first {@code maxCount} of {@code keys} that are available, and restarts the statement. */

@@ -16,6 +16,7 @@ final class TransactionSettings {
     private final Executor executor;
     private @Nullable LockOwner lockOwner;
     private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
+    private boolean skipsUnheldRows;
     private StatementKind statementKind = StatementKind.QUERY;
 
     TransactionSettings(TransactionServices services, Executor executor) {
@@ -52,6 +53,14 @@ final class TransactionSettings {
 
     void setLockWaitTimeout(Duration timeout) {
         lockWaitTimeout = timeout;
+    }
+
+    boolean skipsUnheldRows() {
+        return skipsUnheldRows;
+    }
+
+    void setSkipsUnheldRows(boolean skipsUnheldRows) {
+        this.skipsUnheldRows = skipsUnheldRows;
     }
 
     StatementKind getStatementKind() {

@@ -297,6 +297,11 @@ public final class SessionMigration {
         }
     }
 
+    /** Returns whether the current statement is replayed for a move. */
+    boolean isReplaying() {
+        return requestReplay != null;
+    }
+
     /** Returns whether the current statement is replayed for a move, and preceded the acquisition of a held lock. */
     boolean isLockAcquiredLater(String name) {
         return requestReplay != null && !replayedLockNames.contains(name);

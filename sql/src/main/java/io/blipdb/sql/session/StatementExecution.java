@@ -318,6 +318,10 @@ final class StatementExecution {
                             ownsTransaction
                                     ? StatementKind.AUTOCOMMIT
                                     : plan.getStatementKind(getConflictHistory().beginExecution()));
+            // The locks that were taken over include every row that SKIP LOCKED has returned.
+            transaction
+                    .getTransaction()
+                    .setSkipsUnheldRows(session.getMigration().isReplaying());
         } else if (!isCatalogCurrent && plan.readsCatalogWithoutSnapshot()) {
             refreshCatalog();
         }

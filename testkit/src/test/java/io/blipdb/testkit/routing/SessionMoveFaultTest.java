@@ -222,6 +222,31 @@ class SessionMoveFaultTest {
         assertThat(router.executeRequest(client, "SELECT status FROM job")).containsExactly("7");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SERIALIZABLE, id", "REPEATABLE READ, id", "READ COMMITTED, id", "SERIALIZABLE, status"})
+    void movedWorkerKeepsItsJobAlthoughAnEarlierOneHasAppeared(String level, String order) {
+        String query = "SELECT id FROM job ORDER BY " + order + " LIMIT 1 FOR UPDATE SKIP LOCKED";
+        router.executeRequest(client, "CREATE INDEX by_status ON job (status)");
+        router.executeRequest(client, "SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN");
+        assertThat(router.executeRequest(client, query)).containsExactly("1");
+        int nodeId = findClientNodeId();
+        router.executeRequest(router.openClient(), "INSERT INTO test.job VALUES (0, -1)");
+        router.pauseNode(nodeId, BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, "DELETE FROM job WHERE id = 1; COMMIT; BEGIN; " + query))
+                .containsExactly("0");
+    }
+
+    @Test
+    void movedWorkerLocksFurtherJobs() {
+        String query = "SELECT id FROM job WHERE status = 0 LIMIT 1 FOR UPDATE SKIP LOCKED";
+        router.executeRequest(client, "INSERT INTO job VALUES (2, 0)");
+        router.executeRequest(client, "BEGIN; " + query + "; UPDATE job SET status = 1 WHERE id = 1");
+        router.pauseNode(findClientNodeId(), BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, query + "; COMMIT")).containsExactly("2");
+    }
+
     /** The long literal leaves the record 48 kB, so that a thousand recorded calls would overflow it. */
     @ParameterizedTest
     @ValueSource(strings = {"job", "held", "foreign"})

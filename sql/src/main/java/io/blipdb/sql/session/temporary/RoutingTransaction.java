@@ -292,6 +292,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void setSkipsUnheldRows(boolean skipsUnheldRows) {
+        replicated.setSkipsUnheldRows(skipsUnheldRows);
+    }
+
+    @Override
     public void setLockStream(long channelId, int streamId) {
         replicated.setLockStream(channelId, streamId);
     }
