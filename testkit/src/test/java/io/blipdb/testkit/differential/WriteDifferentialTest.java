@@ -69,6 +69,29 @@ class WriteDifferentialTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT @v := @v + 1 FROM concert WHERE @v < 7",
+                "SELECT id FROM concert, (SELECT @unset := 1) initial WHERE @unset > 0",
+                "SELECT id FROM concert JOIN (SELECT @unset := 1) initial ON @unset > 0",
+                "INSERT INTO concert VALUES (1, 2), (2, 7); SELECT node FROM (SELECT @node AS node, (SELECT @node := venue_id FROM concert WHERE id = node) FROM (SELECT @node := 1) initial, concert step WHERE @node <> 0) path",
+                "UPDATE concert, (SELECT @unset := 1) initial SET venue_id = 7 WHERE @unset > 0; SELECT venue_id FROM concert"
+            })
+    void conditionReadsTheCurrentValueOfAnAssignedVariable(String script) throws Exception {
+        servers.assertSameResult(CONCERTS + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CONCAT(@v := id, previous) FROM (SELECT id, @v AS previous FROM venue WHERE id = 7) d",
+                "SELECT CONCAT(@v := id, previous) FROM (SELECT id, @v + 1 AS previous FROM venue) d ORDER BY -id"
+            })
+    void derivedColumnReadsAVariableBeforeTheEnclosingQueryAssignsIt(String script) throws Exception {
+        servers.assertSameResult(CONCERTS + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "(SELECT COUNT(*) FROM venue other WHERE other.id <= venue.id)",
                 "ASCII(name) + (SELECT COUNT(*) FROM venue other WHERE EXISTS (SELECT 1 WHERE other.name < venue.name))",
                 "(SELECT id AS highest FROM venue ORDER BY highest DESC LIMIT 1)"

@@ -27,7 +27,7 @@ public final class OutputColumn {
     private final RelationColumn column;
     private final Expression expression;
     private final @Nullable Set<TableColumn> inputColumns;
-    private final boolean hasSubquery;
+    private final boolean readsMutableState;
     private Stage stage = Stage.LAST;
     private @Nullable LazyValue lazyValue;
 
@@ -36,8 +36,8 @@ public final class OutputColumn {
             RelationColumn column,
             Expression expression,
             @Nullable Set<TableColumn> inputColumns,
-            boolean hasSubquery) {
-        this.hasSubquery = hasSubquery;
+            boolean readsMutableState) {
+        this.readsMutableState = readsMutableState;
         this.column = column;
         this.expression = expression;
         this.inputColumns = inputColumns;
@@ -77,11 +77,11 @@ public final class OutputColumn {
     }
 
     /**
-     * Leaves the evaluation to the reader of the block. A subquery is not deferred, because the statement may have
-     * written its tables by then.
+     * Leaves the evaluation to the reader of the block. An item with a subquery or a user variable is not deferred,
+     * because the statement may have written its tables or assigned the variable by then.
      */
     void deferComputation(PlanningState state) {
-        if (stage == Stage.LAST && !hasSubquery) {
+        if (stage == Stage.LAST && !readsMutableState) {
             lazyValue = isComputed()
                     ? new LazyValue(expression, state.allocateSlot())
                     : ((RowValue) expression).lazyValue();

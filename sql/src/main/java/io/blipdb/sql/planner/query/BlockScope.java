@@ -85,9 +85,17 @@ class BlockScope implements Scope {
         definingView = view;
     }
 
-    /** Declares the user variables that change between this block's rows. Only a subquery that reads one asks for them. */
+    /** Declares the user variables that change between this block's rows. Only a read of one asks for them. */
     final void setAssignedVariables(Supplier<Set<String>> names) {
         assignedVariables = Suppliers.memoize(names::get);
+    }
+
+    /** Returns whether {@code node} is a user variable that this block assigns, or that one of its tables may assign. */
+    final boolean isChangingVariable(ExpressionNode node) {
+        return node instanceof ExpressionNode.UserVariable(String name)
+                && (assignedVariables.get().contains(name)
+                        || namespace.tables().stream()
+                                .anyMatch(table -> (table.getDependencies() & Dependencies.VOLATILE) != 0));
     }
 
     final boolean isInView() {

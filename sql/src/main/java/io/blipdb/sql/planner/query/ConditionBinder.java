@@ -98,6 +98,17 @@ final class ConditionBinder {
 
     private Conjunct bindConjunct(ExpressionNode node) {
         Conjunct.Operand condition = scope.bindOperand(node);
+        if ((condition.dependencies() & Dependencies.TABLES) == 0
+                && ExpressionNodes.containsMatch(node, scope::isChangingVariable)) {
+            // Without this dependency, the condition would be evaluated once, before any assignment.
+            scope.addDependencies(Dependencies.VOLATILE);
+            return new Conjunct(
+                    condition.expression(),
+                    condition.dependencies() | Dependencies.VOLATILE,
+                    Restriction.NONE,
+                    null,
+                    false);
+        }
         Conjunct.Equality equality = null;
         if (node
                         instanceof

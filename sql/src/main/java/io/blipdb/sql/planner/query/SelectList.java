@@ -156,7 +156,9 @@ final class SelectList {
                 new RelationColumn(description, slot, expression.coercibility()),
                 expression,
                 isDeterministic ? inputColumns : null,
-                ExpressionNodes.containsMatch(nodes.get(outputs.size()), SubqueryBinder::isSubquery)));
+                ExpressionNodes.containsMatch(
+                        nodes.get(outputs.size()),
+                        node -> SubqueryBinder.isSubquery(node) || node instanceof ExpressionNode.UserVariable)));
     }
 
     private ResultColumn.@Nullable Origin describeOrigin(ExpressionNode node) {
