@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,33 @@ class SourceDialectTest {
             assertEqualTable();
         } else {
             assertThat(error).contains(expectedError);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CONCAT(ROUND(price, 3))",
+                "CONCAT(IF(id > 0, id, price))",
+                "GREATEST(id, '3')",
+                "EXTRACT(HOUR FROM duration)",
+                "CONCAT(id) = '125 '"
+            })
+    @ExpectedFailure(issue = "mariadb_computes_stored_column_differently", message = "the source's value")
+    void storedColumnHasTheValueOfMariaDbOrReplicationStops(String expression) throws Exception {
+        createDatabase(Product.MARIADB);
+
+        String error = applyScript("""
+                SET time_zone = '+00:00'; CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(9, 2), duration TIME);
+                INSERT INTO t VALUES (125, 2.5, '25:30:00'); ALTER TABLE t ADD result TEXT AS (%s) STORED""".formatted(expression));
+
+        if (error.isEmpty()) {
+            String query = "SELECT result FROM " + database + ".t";
+            try (Connection source = followed.getSource().openConnection()) {
+                assertThat(executeSql(followed.getNode(), query))
+                        .as("the source's value")
+                        .isEqualTo(executeSql(source, query));
+            }
         }
     }
 
