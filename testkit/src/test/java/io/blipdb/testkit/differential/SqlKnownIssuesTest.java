@@ -2,6 +2,7 @@ package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,5 +71,33 @@ class SqlKnownIssuesTest {
                 SET time_zone = '+09:00';
                 ALTER TABLE sale MODIFY price DECIMAL(12, 2);
                 SELECT sold_on FROM sale""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hash IN (?, 1)", "hash BETWEEN 0 AND ?", "hash = COALESCE(?, hash)"})
+    @ExpectedFailure(issue = "large_unsigned_parameter_is_negative", message = "MySQL: 1, BlipDB: 0")
+    void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE document (hash BIGINT UNSIGNED PRIMARY KEY);
+                    INSERT INTO document VALUES (18446744073709551000)""");
+            try (var statement =
+                    session.connection().prepareStatement("SELECT COUNT(*) FROM document WHERE " + condition)) {
+                statement.setObject(1, new BigInteger("18446744073709551000"));
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getString(1) : "no row";
+            }
+        });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "later_set_names_changes_parameter_collation", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void parameterKeepsTheCollationOfItsPrepare() throws Exception {
+        servers.assertSameResult("""
+                PREPARE comparison FROM 'SELECT ? = ''A''';
+                SET @letter = 'a';
+                SET NAMES binary;
+                EXECUTE comparison USING @letter""");
     }
 }
