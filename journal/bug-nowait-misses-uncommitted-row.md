@@ -10,4 +10,5 @@
 
 **Test.** `CurrentReadTest.nowaitFailsForAnUncommittedRowInItsRange`.
 
-**Cost.** A lock on an absent key in the range gives that error too, unlike in InnoDB.
+**Cost.** A lock on an absent key in the range gives that error too, unlike in InnoDB and 0.2.0, because the lock table cannot tell it from an insert.
+That is the known issue `nowait_fails_for_absent_key`.

@@ -1,0 +1,134 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Interleavings that get a lock error, and that succeed on MySQL 8.4. */
+@Timeout(300)
+class LockConflictKnownIssuesTest {
+    /** Virtual time, which exceeds the duration of a statement that does not wait for a lock. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(100);
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection first = cluster.openConnection(0);
+    private final SimulatedConnection second = cluster.openConnection(1);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(first, """
+                CREATE DATABASE shop;
+                USE shop;
+                CREATE TABLE event (id INT PRIMARY KEY, price INT);
+                CREATE TABLE ticket (id INT PRIMARY KEY, event_id INT, buyer INT,
+                    FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE);
+                INSERT INTO event VALUES (10, 0), (20, 0);
+                INSERT INTO ticket VALUES (1, 10, 0)""");
+        cluster.executeStatement(second, "USE shop");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "table_lock_deadlocks_through_foreign_key", message = "the errors.*1205")
+    void tableLockHolderCascadesToARowOfAnEarlierWriter() {
+        cluster.executeScript(
+                first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; UPDATE ticket SET buyer = 1");
+        cluster.executeStatement(second, "SET innodb_lock_wait_timeout = 1, lock_wait_timeout = 1");
+        // MySQL makes LOCK TABLES wait for the writer, so it may time out here.
+        cluster.awaitResult(second.submitStatement("LOCK TABLES event WRITE"));
+
+        CompletableFuture<Response> read = startStatement(first, "SELECT price FROM event WHERE id = 20");
+        if (read.isDone()) {
+            commitAfter(first, read);
+        }
+
+        assertNoErrors(List.of(startStatement(second, "DELETE FROM event WHERE id = 10")));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "writes_deadlock_unlike_innodb", message = "the errors.*1213")
+    void transactionsBeginWithEachOthersIgnoredDuplicate() {
+        String insert = "INSERT IGNORE INTO event VALUES (%d, 0)";
+        cluster.executeScript(first, "BEGIN; " + insert.formatted(10));
+        cluster.executeScript(second, "BEGIN; " + insert.formatted(20));
+
+        assertNoErrors(
+                List.of(startStatement(first, insert.formatted(20)), startStatement(second, insert.formatted(10))));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "writes_deadlock_unlike_innodb", message = "the errors.*1213")
+    void inserterOfAChildUpdatesTheParentWhileItsDeletionWaits() {
+        cluster.executeScript(first, "BEGIN; INSERT INTO ticket VALUES (2, 20, 0)");
+        cluster.executeStatement(second, "BEGIN");
+        CompletableFuture<Response> deletion = startStatement(second, "DELETE FROM event WHERE id = 20");
+
+        CompletableFuture<Response> update = startStatement(first, "UPDATE event SET price = 1 WHERE id = 20");
+        commitAfter(first, update);
+
+        assertNoErrors(List.of(update, deletion));
+    }
+
+    /** The third upsert has queued for the unique key, and the last, which already sees the row, for the row. */
+    @Test
+    @ExpectedFailure(issue = "writes_deadlock_unlike_innodb", message = "the errors.*1213")
+    void upsertsCreateAndUpdateOneUniqueKey() {
+        String upsert = "INSERT INTO visit VALUES (%d, 7, 1) ON DUPLICATE KEY UPDATE total = total + 1";
+        SimulatedConnection third = cluster.openConnection(2);
+        cluster.executeStatement(first, "CREATE TABLE visit (id INT PRIMARY KEY, page INT UNIQUE, total INT)");
+        cluster.executeScript(first, "BEGIN; " + upsert.formatted(1));
+        cluster.executeStatement(second, "BEGIN");
+        cluster.executeScript(third, "USE shop; BEGIN");
+        CompletableFuture<Response> secondUpsert = startStatement(second, upsert.formatted(2));
+        CompletableFuture<Response> thirdUpsert = startStatement(third, upsert.formatted(3));
+        cluster.executeStatement(first, "COMMIT");
+        cluster.awaitResult(secondUpsert);
+        cluster.executeStatement(first, "BEGIN");
+        CompletableFuture<Response> lastUpsert = startStatement(first, upsert.formatted(4));
+
+        commitAfter(second, secondUpsert);
+        cluster.waitUntil(() -> thirdUpsert.isDone() || lastUpsert.isDone());
+        if (thirdUpsert.isDone()) {
+            commitAfter(third, thirdUpsert);
+        } else {
+            commitAfter(first, lastUpsert);
+        }
+
+        assertNoErrors(List.of(secondUpsert, thirdUpsert, lastUpsert));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "nowait_fails_for_absent_key", message = "the errors.*3572")
+    void nowaitLocksARangeWithALockedAbsentKey() {
+        cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 15 FOR UPDATE");
+        cluster.executeStatement(second, "BEGIN");
+
+        assertNoErrors(List.of(startStatement(second, "SELECT id FROM event WHERE id >= 10 FOR UPDATE NOWAIT")));
+    }
+
+    /** Returns once {@code sql} has ended or waits for a lock. */
+    private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
+        CompletableFuture<Response> response = connection.submitStatement(sql);
+        cluster.runUntil(response::isDone, RESPONSE_TIMEOUT);
+        return response;
+    }
+
+    private void commitAfter(SimulatedConnection connection, CompletableFuture<Response> response) {
+        cluster.awaitResult(response);
+        cluster.executeStatement(connection, "COMMIT");
+    }
+
+    private void assertNoErrors(List<CompletableFuture<Response>> responses) {
+        assertThat(responses.stream().map(cluster::awaitResult).map(Response::errorNumber))
+                .as("the errors")
+                .containsOnly(0);
+    }
+}
