@@ -141,7 +141,7 @@ public final class RoutedSession {
     void onStreamLost(Stream source) {
         if (source.equals(probe)) {
             endProbe();
-        } else if (canMove() || (phase != Phase.PINNED && phase != Phase.CLOSED && image.isResumableAfterLoss())) {
+        } else if (canResume()) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else {
             closeAsLost();
@@ -336,7 +336,7 @@ public final class RoutedSession {
     private void onResponse(Stream source, Progress progress, ByteBuf output) {
         if (progress.hasFlag(Progress.REFUSED)) {
             source.channel().getHealth().recordRefusal();
-            if (canMove() && router.hasHealthyChannel()) {
+            if (canResume() && router.hasHealthyChannel()) {
                 leaveStream(RouterCounter.FAILOVER_MOVES);
                 return;
             }
@@ -400,6 +400,11 @@ public final class RoutedSession {
             case PINNED -> login != null;
             case CLOSED -> false;
         };
+    }
+
+    /** Returns whether another node can continue the session once its transaction on this stream is lost anyway. */
+    private boolean canResume() {
+        return canMove() || (phase != Phase.PINNED && phase != Phase.CLOSED && image.isResumableAfterLoss());
     }
 
     private void leaveStream(RouterCounter reason) {

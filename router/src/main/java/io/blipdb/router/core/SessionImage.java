@@ -88,6 +88,10 @@ final class SessionImage {
     }
 
     Resumption createResumption(boolean isProbe) {
+        if (isResumableAfterLoss()) {
+            // The transaction is aborted from here on, so a further move loses nothing.
+            flags |= Progress.MOVABLE;
+        }
         return new Resumption(isProbe, ++moveCount, List.copyOf(state.values()), status, record);
     }
 

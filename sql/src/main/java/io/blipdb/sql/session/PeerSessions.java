@@ -34,7 +34,10 @@ final class PeerSessions implements AutoCloseable {
     private static final long RESERVATION_INTERVAL_MILLIS = 1000;
     private static final Duration OUTCOME_RETENTION = Duration.ofMinutes(5);
 
-    /** A KILL, the {@code outcome} of one, or else the ids from the receiver's range that are open on the sender. */
+    /**
+     * A KILL, the answer to one, or else the ids from the receiver's range that are open on the sender. An answer without
+     * an {@code outcome} withdraws the sender's earlier one. Release 0.2.0 ignores it.
+     */
     record Message(
             long requestId,
             @Nullable KillRequest request,
@@ -125,18 +128,25 @@ final class PeerSessions implements AutoCloseable {
                 : killSession(KillRequest.createNotice(request.connectionId())).thenApply(_ -> Optional.of(outcome));
     }
 
-    /** Executes the KILL of {@code message}, unless {@code outcomes} shows that it is under way or has found its session. */
+    /**
+     * Executes the KILL of {@code message}, unless {@code outcomes} shows that it is under way or has found its session.
+     *
+     * @param answerHandler receives null while the outcome is pending
+     */
     private void answerRequest(
             Message message,
             ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> outcomes,
-            Consumer<KillOutcome> answerHandler) {
+            Consumer<@Nullable KillOutcome> answerHandler) {
         CompletableFuture<Optional<KillOutcome>> answer =
                 outcomes.computeIfAbsent(message.requestId(), _ -> killLocalSession(requireNonNull(message.request())));
+        if (!answer.isDone()) {
+            answerHandler.accept(null);
+        }
         answer.thenAccept(outcome -> {
             if (outcome.orElse(KillOutcome.NOT_FOUND) == KillOutcome.NOT_FOUND) {
                 outcomes.remove(message.requestId(), answer);
             }
-            outcome.ifPresent(answerHandler);
+            answerHandler.accept(outcome.orElse(null));
         });
     }
 
@@ -164,7 +174,11 @@ final class PeerSessions implements AutoCloseable {
         completeIfAnswered(kill);
     }
 
-    private static void recordAnswer(PendingKill kill, int nodeId, KillOutcome outcome) {
+    private static void recordAnswer(PendingKill kill, int nodeId, @Nullable KillOutcome outcome) {
+        if (outcome == null) {
+            kill.silentNodeIds().add(nodeId);
+            return;
+        }
         if (outcome != KillOutcome.NOT_FOUND && !isNotice(kill)) {
             kill.outcome().complete(outcome);
         }
@@ -203,7 +217,7 @@ final class PeerSessions implements AutoCloseable {
                     message,
                     outcomesByRequestId.asMap(),
                     outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
-        } else if (message.outcome() != null && kill != null) {
+        } else if (kill != null) {
             recordAnswer(kill, senderId, message.outcome());
         }
         message.openIds().forEach(sessions::reserveId);

@@ -9,6 +9,7 @@ import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +81,51 @@ class RouterKnownIssuesTest {
 
         assertThat(router.tryRequest(reader, "SELECT price FROM shop.seat").errorNumber())
                 .as("the error of the read")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "kill_query_repeats_after_lost_response", message = "the error of the update.*but was: 0")
+    void killedStatementIsNotRepeatedAfterItsResponseIsLost() {
+        SimulatedClient client = router.openClient();
+        String connectionId =
+                router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        SimulatedNode node = findNode(client);
+        SimulatedClient operator = router.openClient();
+        while (findNode(operator).equals(node)) {
+            operator = router.openClient();
+        }
+        router.executeRequest(operator, "BEGIN; SELECT * FROM shop.seat FOR UPDATE");
+        CompletableFuture<Response> update =
+                ScriptedRouter.sendCommand(client, COM_QUERY, "UPDATE shop.seat SET price = 0");
+        cluster.runFor(Duration.ofMillis(100));
+
+        Runnable resume =
+                ProcessFaults.stallDevice(cluster.getRoute(node.getId()).responses());
+        router.executeRequest(operator, "KILL QUERY " + connectionId);
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        resume.run();
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(update).errorNumber())
+                .as("the error of the update")
+                .isEqualTo(1317);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "second_skip_locked_read_fails_move", message = "the error of COMMIT.*but was: 1213")
+    void workerKeepsTwoJobsThatItHasLockedInDescendingOrder() {
+        String dequeue = "SELECT id FROM shop.seat WHERE price > 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+        SimulatedClient producer = router.openClient();
+        SimulatedClient worker = router.openClient();
+        SimulatedNode node = findNode(worker);
+        router.executeRequest(worker, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + dequeue);
+        router.executeRequest(producer, "INSERT INTO shop.seat VALUES (0, 100)");
+        assertThat(router.executeRequest(worker, dequeue)).containsExactly("0");
+        router.pauseNode(node.getId(), ScriptedRouter.BLIP_DURATION);
+
+        assertThat(router.tryRequest(worker, "COMMIT").errorNumber())
+                .as("the error of COMMIT")
                 .isZero();
     }
 

@@ -9,6 +9,7 @@ import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.NetworkFaults;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.List;
@@ -304,6 +305,36 @@ class SessionMoveFaultTest {
 
         assertThat(router.executeRequest(client, "COMMIT; SELECT COUNT(*) FROM job"))
                 .containsExactly("2");
+    }
+
+    @Test
+    void transactionThatCannotBeReplayedLeavesANodeWithoutAQuorum() {
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); DO RELEASE_LOCK('job')");
+        var _ = new NetworkFaults(cluster.getNodes())
+                .isolateNode(cluster.getNodes().getNode(findClientNodeId()));
+
+        assertThat(router.tryRequest(client, "SELECT id FROM job").errorNumber())
+                .isEqualTo(1213);
+        assertThat(router.executeRequest(client, "SELECT COUNT(*) FROM job")).containsExactly("1");
+    }
+
+    @Test
+    void sessionThatWasResumedWithoutItsTransactionLeavesASilentNode() {
+        router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); DO RELEASE_LOCK('job')");
+        int crashedNodeId = findClientNodeId();
+        cluster.getNodes().getNode(crashedNodeId).kill();
+        cluster.runFor(BLIP_DURATION);
+        int nodeId = IntStream.range(0, MEMBER_COUNT)
+                .filter(id -> id != crashedNodeId && cluster.getProcess(id).getConnectionCount() > 0)
+                .findFirst()
+                .orElseThrow();
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+
+        CompletableFuture<Response> commit = ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "COMMIT");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(commit.isDone()).as("answered within 5 s").isTrue();
+        assertThat(commit.join().errorNumber()).isEqualTo(1213);
     }
 
     @Test
