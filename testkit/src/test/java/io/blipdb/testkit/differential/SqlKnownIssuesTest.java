@@ -100,4 +100,77 @@ class SqlKnownIssuesTest {
                 SET NAMES binary;
                 EXECUTE comparison USING @letter""");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE event SET id = (@n := id + 100) WHERE @n = 0",
+                "UPDATE entry SET event_id = (@n := @n + 1) WHERE @n = 0 ORDER BY id",
+                "SELECT DISTINCT id DIV 5, @n := 1 FROM event WHERE @n = 0",
+                "SELECT COUNT(*) FROM event, (SELECT RAND()) sample WHERE @n = 1 AND EXP(id + 1000) > 0"
+            })
+    @ExpectedFailure(issue = "variable_condition_is_checked_for_each_row", message = "MySQL: (?!error).*, BlipDB: ")
+    void conditionOnAVariableSelectsTheRowsThatMySqlSelects(String statement) throws Exception {
+        servers.assertSameResult(ENTRIES + "SET @n = 0; " + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE entry SET event_id = (@n := @n + 1) WHERE EXISTS (SELECT 1 FROM event WHERE @n < 2)",
+                "SELECT @n := @n + 1 FROM event WHERE id IN (SELECT event_id FROM entry WHERE id = @n + 1)"
+            })
+    @ExpectedFailure(issue = "variable_condition_is_checked_for_each_row", message = "MySQL: (?!error).*, BlipDB: ")
+    void semiJoinReadsAVariableBeforeItsFirstAssignment(String statement) throws Exception {
+        servers.assertSameResult(ENTRIES + "SET @n = 0; " + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "KEY ((CAST(details->>'$.name' AS CHAR(20)) COLLATE utf8mb4_bin))",
+                "name VARCHAR(20) COLLATE utf8mb4_bin AS (details->>'$.name'), KEY (name)"
+            })
+    @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[2]")
+    void indexedJsonTextIsComparedWithAVariableInTheCollationOfItsIndex(String index) throws Exception {
+        servers.assertSameResult("CREATE TABLE customer (details JSON, " + index + "); " + """
+                INSERT INTO customer (details) VALUES ('{"name": "Ann"}'), ('{"name": "ann"}');
+                SET @name = 'ann';
+                SELECT COUNT(*) FROM customer WHERE details->>'$.name' = @name""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void binaryCollatedColumnIsComparedWithEachOperandOfAUnion() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20), login VARCHAR(20) COLLATE utf8mb4_bin, details JSON);
+                INSERT INTO customer VALUES ('BOB', 'bob', '{"name": "bob"}');
+                SELECT COUNT(*) FROM customer
+                    WHERE login IN (SELECT name FROM customer UNION SELECT details->>'$.name' FROM customer)""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[\\[1,2]], BlipDB: \\[\\[1, 2]]")
+    void textParameterBesideJsonIsSelectedUnchanged() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, details JSON);
+                INSERT INTO sale VALUES (1, '[]');
+                PREPARE query FROM 'SELECT IF(id = 1, ?, details) FROM sale';
+                SET @details = '[1,2]';
+                EXECUTE query USING @details""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FORMAT(IF(id = 1, ?, sold_on), 2)", "LEFT(''abcdef'', IF(id = 1, ?, sold_on))"})
+    @ExpectedFailure(
+            issue = "conditional_parameter_is_converted",
+            message = "MySQL: \\[(5.00|abcde)], BlipDB: \\[null]")
+    void numberParameterBesideADateStaysANumberForANumericArgument(String expression) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, sold_on DATE);
+                INSERT INTO sale VALUES (1, '2024-01-05');
+                PREPARE query FROM 'SELECT %s FROM sale';
+                SET @number = 5;
+                EXECUTE query USING @number""".formatted(expression));
+    }
 }
