@@ -113,6 +113,17 @@ public final class Peers {
                 && replica.getMembership().isQuorum(voter -> satisfies(voter, condition), this::getDiskState);
     }
 
+    /** Like {@link #isQuorum(Predicate)}, but no disk counts as replaced: a reply may predate the catch-up with it. */
+    public boolean isReadQuorum(Predicate<Peer> condition) {
+        return replica.isMembershipKnown()
+                && replica.getMembership()
+                        .isQuorum(
+                                voter -> satisfies(voter, condition),
+                                voter -> getDiskState(voter) == DiskState.CONFIRMED
+                                        ? DiskState.CONFIRMED
+                                        : DiskState.UNCONFIRMED);
+    }
+
     /** Returns whether the members that satisfy {@code condition} would be a quorum if all were confirmed. */
     public boolean isMajority(Predicate<Peer> condition) {
         return replica.getMembership().isMajority(voter -> satisfies(voter, condition));
@@ -290,7 +301,10 @@ public final class Peers {
         }
         // A vote that the local log lacks means that the new disk has caught up, and no longer counts as failed.
         boolean hasUnknownVote = (peer.getStatus().fitness() & Status.VOTING_BIT) != 0 && !isVoter(peer);
-        return peer.isHeard() && !hasUnknownVote ? DiskState.REPLACED : DiskState.UNCONFIRMED;
+        // A moved directory may have lost nothing, so it counts as failed only once the local log has caught up with
+        // it.
+        boolean hasBetterLog = peer.getStatus().last().isAfter(replica.getLast());
+        return peer.isHeard() && !hasUnknownVote && !hasBetterLog ? DiskState.REPLACED : DiskState.UNCONFIRMED;
     }
 
     private boolean isCurrent(Voter voter) {

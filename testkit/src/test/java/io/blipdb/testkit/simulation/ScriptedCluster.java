@@ -32,7 +32,11 @@ final class ScriptedCluster implements AutoCloseable {
     }
 
     ScriptedCluster(ClusterProfile profile, Variant variant) {
-        scheduler = new Scheduler(Long.getLong("simulation.seed", 1));
+        this(profile, variant, Long.getLong("simulation.seed", 1));
+    }
+
+    ScriptedCluster(ClusterProfile profile, Variant variant, long seed) {
+        scheduler = new Scheduler(seed);
         trace = new Trace(scheduler, Boolean.getBoolean("simulation.trace") ? System.out::println : null);
         simulation = new Simulation(scheduler, profile, variant, trace);
         cluster = simulation.getCluster();

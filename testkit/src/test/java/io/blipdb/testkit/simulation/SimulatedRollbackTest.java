@@ -122,6 +122,37 @@ class SimulatedRollbackTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void commitInAMovedDirectorySurvivesTheRollbackOfItsOtherTwoHolders(long seed) {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(5), Variant.PRODUCTION, seed)) {
+            // Packets that arrived late would expose the rollbacks.
+            Runnable endPartition = test.cluster
+                    .getContext()
+                    .network()
+                    .impairLinks(
+                            (senderId, receiverId) -> (senderId < 3) != (receiverId < 3),
+                            link -> link.dropPackets(100));
+            test.runForMillis(1000);
+            NodeStorage firstSnapshot = test.cluster.getNode(0).getStorage().snapshotVolume();
+            NodeStorage secondSnapshot = test.cluster.getNode(1).getStorage().snapshotVolume();
+            test.runForMillis(1000);
+            test.getNodes(0, 1, 2).forEach(SimulatedNode::losePower);
+            test.runForMillis(100);
+            test.cluster.getNode(0).replaceStorage(firstSnapshot);
+            test.cluster.getNode(1).replaceStorage(secondSnapshot);
+            SimulatedNode holder = test.cluster.getNode(2);
+            holder.replaceStorage(holder.getStorage().copyFiles(test.scheduler.getRandom()));
+
+            test.getNodes(0, 1).forEach(test.cluster::startNode);
+            test.runForMillis(1000);
+            endPartition.run();
+            test.runForMillis(2000);
+            test.cluster.startNode(holder);
+            test.verifyRecovery();
+        }
+    }
+
     @Test
     @ExpectedFailure(issue = "memory_snapshot_confirms_rolled_back_disk", message = "SequencerCompleteness")
     void machineThatIsRolledBackWithItsMemoryCompletesNoQuorum() {
