@@ -32,7 +32,13 @@ public final class Catalog {
         extended.setRecord(
                 table.getDescriptorKey(),
                 new CatalogObjects.StoredObject(CatalogCodec.encodeRecord(table.getDefinition()), table));
+        extended.unpublishedTable = table;
         return new Catalog(version, extended, temporarySchema);
+    }
+
+    /** Returns whether {@link #withTable} has added {@code table}, whose descriptor key may still be that of another. */
+    public boolean isUnpublished(Table table) {
+        return table.equals(objects.unpublishedTable);
     }
 
     public @Nullable Table findTemporaryTable(QualifiedName name) {

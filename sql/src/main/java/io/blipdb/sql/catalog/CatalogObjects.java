@@ -37,6 +37,9 @@ final class CatalogObjects {
     ImmutableListMultimap<String, TableLock> tableLocks = ImmutableListMultimap.of();
     Accounts accounts;
 
+    @Nullable
+    Table unpublishedTable;
+
     private final Account initialRoot;
     private TreePMap<QualifiedName, TreePMap<QualifiedName, Table>> childrenByParent = TreePMap.empty(NAME_ORDER);
     private boolean areAccountsOutdated;

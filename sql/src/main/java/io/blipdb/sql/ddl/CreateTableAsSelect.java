@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.ddl.edit.TableEdits;
@@ -24,6 +26,8 @@ import java.util.Optional;
 
 /** CREATE TABLE ... AS SELECT. It allocates the table's ids, and then commits the rows and the definition together. */
 final class CreateTableAsSelect {
+    /** {@code catalog} has the parents against which the rows were checked. */
+    private record InsertedRows(Catalog catalog, long rowCount) {}
 
     private final SchemaStatement.CreateTable statement;
     private final SelectedColumns selection;
@@ -78,14 +82,31 @@ final class CreateTableAsSelect {
     private long fillAndPublish(Table table, DefinitionContext context) {
         return context.transactions()
                 .executeWriteAndEdit(
-                        transaction -> {
-                            // A change of a parent fences only the children that are published.
-                            table.getForeignKeys()
-                                    .forEach(key ->
-                                            transaction.requireUnchanged(CatalogKeys.encodeTableKey(key.parentName())));
-                            return context.session().fillTable(transaction, table, selection.createInsert(statement));
-                        },
-                        editor -> context.applyEdit(editor, _ -> publishTable(table, editor, context)));
+                        transaction -> new InsertedRows(
+                                context.transactions().cache().getCatalog(transaction),
+                                context.session().fillTable(transaction, table, selection.createInsert(statement))),
+                        (editor, rows) -> {
+                            checkParentsUnchanged(table, rows.catalog(), editor.getOriginalCatalog());
+                            return context.applyEdit(editor, _ -> publishTable(table, editor, context));
+                        })
+                .rowCount();
+    }
+
+    /**
+     * Starts over after a change of a parent, which fences only the children that are published. Certifying its descriptor
+     * would also fail whenever a table lock or the creation of another child rewrites it unchanged.
+     */
+    private static void checkParentsUnchanged(Table table, Catalog oldCatalog, Catalog newCatalog) {
+        if (table.getForeignKeys().stream()
+                .map(ForeignKey::parentName)
+                .filter(name -> !name.equals(table.getQualifiedName()))
+                .anyMatch(name -> !findDefinition(oldCatalog, name).equals(findDefinition(newCatalog, name)))) {
+            throw new PendingChangeException();
+        }
+    }
+
+    private static Optional<TableDefinition> findDefinition(Catalog catalog, QualifiedName name) {
+        return Optional.ofNullable(catalog.findTable(name)).map(Table::getDefinition);
     }
 
     /** Starts over if the name has been taken, or the collation version that the foreign keys need has changed. */

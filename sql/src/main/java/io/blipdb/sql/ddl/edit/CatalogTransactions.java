@@ -8,7 +8,10 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCache;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Executes changes of the catalog. Thread-safe. */
@@ -23,6 +26,14 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      */
     public <T> T executeEdit(Function<CatalogEditor, T> body) {
         return manager.executeBlocking(transaction -> applyEdit(createEditor(transaction), body));
+    }
+
+    /** Like {@link #executeEdit(Function)}, but waits at most {@code lockWaitTimeout} for another edit or a row lock. */
+    public <T> T executeEdit(Duration lockWaitTimeout, Function<CatalogEditor, T> body) {
+        return manager.executeBlocking(transaction -> {
+            transaction.setLockWaitTimeout(lockWaitTimeout);
+            return applyEdit(createEditor(transaction), body);
+        });
     }
 
     /**
@@ -46,14 +57,21 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
 
     /**
      * Commits {@code rowWriter} and {@code edit} as one transaction, and returns the result of the former. The edit is a
-     * later statement on a new snapshot, so a long write neither blocks other edits nor conflicts with them.
+     * later statement on a new snapshot, so a long write neither blocks other edits nor conflicts with them. It gets that
+     * result. After a conflict, the write excludes other edits, so that they cannot make it fail again.
      */
-    public <T> T executeWriteAndEdit(Function<Transaction, T> rowWriter, Function<CatalogEditor, ?> edit) {
+    public <T> T executeWriteAndEdit(Function<Transaction, T> rowWriter, BiFunction<CatalogEditor, T, ?> edit) {
+        AtomicInteger attemptCount = new AtomicInteger();
         return BlockingTransactions.executeStatements(manager, IsolationLevel.READ_COMMITTED, transaction -> {
+            if (attemptCount.incrementAndGet() > 1) {
+                transaction.setStatementKind(StatementKind.QUERY);
+                BlockingTransactions.executeStatement(transaction, this::createEditor);
+            }
             transaction.setStatementKind(StatementKind.APPEND);
             T result = BlockingTransactions.executeStatement(transaction, rowWriter);
             transaction.setStatementKind(StatementKind.QUERY);
-            BlockingTransactions.executeStatement(transaction, _ -> applyEdit(createEditor(transaction), edit));
+            BlockingTransactions.executeStatement(
+                    transaction, _ -> applyEdit(createEditor(transaction), editor -> edit.apply(editor, result)));
             return result;
         });
     }

@@ -263,8 +263,9 @@ public final class TableLocks {
         }
     }
 
+    /** An earlier edit, such as DROP TABLE, may wait for the caller's guard. Deadlock detection cannot see that cycle. */
     private boolean commitLocks(Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
-        return catalogs.executeEdit(editor -> {
+        return catalogs.executeEdit(ROW_LOCK_TIMEOUT, editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             List<TableUse> uses = useSelector.apply(catalog);
             if (!areAvailable(uses, catalog)) {

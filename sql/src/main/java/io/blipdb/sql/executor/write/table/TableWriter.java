@@ -27,6 +27,7 @@ public final class TableWriter {
     private record SecondaryIndex(IndexLayout layout, long columnMask) {}
 
     private final Table table;
+    private final boolean isPublished;
     private final TableLayout layout;
     private final RowRules rules;
     private final TableWriters writers;
@@ -38,6 +39,7 @@ public final class TableWriter {
 
     TableWriter(Table table, WriterPlanningContext context, TableWriters writers) {
         this.table = table;
+        this.isPublished = !context.getCatalog().isUnpublished(table);
         this.writers = writers;
         this.layout = table.getLayout();
         this.rules = new RowRules(table);
@@ -88,7 +90,9 @@ public final class TableWriter {
 
     /** Makes the commit fail if the table's definition changes first. Call it before a statement's first write. */
     public void requireCurrentSchema(WriteContext context) {
-        context.getTransaction().requireUnchanged(table.getDescriptorKey());
+        if (isPublished) {
+            context.getTransaction().requireUnchanged(table.getDescriptorKey());
+        }
     }
 
     /** Locks and reads the row with the primary {@code key}; returns null if there is none. */

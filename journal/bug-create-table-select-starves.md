@@ -1,0 +1,22 @@
+# CREATE TABLE ... SELECT repeated its query without end
+
+Found by an independent test of the [atomic statement](bug-create-table-select-is-not-atomic.md); no release has it. While another session
+repeatedly locked the parent or the replaced table, or created other children of that parent, a query of 2 s had not finished after 14 s, and
+each repetition blocked all DDL. A child that was created meanwhile made a replacement fail with 1105.
+
+## Cause
+
+The insert certified the descriptors of the parents and of its own name, which those statements rewrite. A retry held the catalog's id sequence
+only until its insert ended, so the waiting statement always committed first.
+
+## Fix
+
+The insert certifies neither. The publication compares the parents' definitions with those that the insert used. A retry after any other
+conflict locks the id sequence until it commits, so other DDL waits for that one repetition.
+
+The statement still starts over if a lock on the replaced table, or the global read lock, is held at the moment of publication. With a lock
+that was held for 1 s of every 1.2 s, it had not finished after 14 s. Waiting instead would hold row locks that the lock's holder may need.
+
+## Tests
+
+`ConcurrentCreationTest`. The retry was measured only on a real cluster: with `FOR SHARE` on a source that was locked every 0.2 s, the query ran twice.
