@@ -29,3 +29,5 @@ remain after a crash, and its name would reach the consumers of the binary log.
 Other DDL waits while the rows commit. Ten clients on three nodes ran such statements, DDL and writes for 30 s with the log on, five times with
 150,000 rows. No reader saw an incomplete table, and the longest plain DDL statement took 1.8 s (one run, four shared cores). A failure can leave two
 small counter records. The catalog's record of a logged statement has a new optional field.
+
+What remains is the [known issue](../README.md#known-issues) `create_table_select_is_not_atomic_during_upgrade`.

@@ -13,3 +13,5 @@
 **Test.** `RouterProcessFaultTest.gracefulStopWaitsForAnUpload`.
 
 **Cost.** A client that stalls in an upload delays the stop by up to `drain_timeout`.
+
+What remains is the [known issue](../README.md#known-issues) `graceful_stop_closes_starting_upload`.

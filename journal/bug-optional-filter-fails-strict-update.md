@@ -11,3 +11,5 @@
 **Tests.** `QueryComparisonTest.emptyParameterOfAnOptionalFilterIsNotConverted`, `invalidOperandOfADisjunctionFailsOnlyIfARowEvaluatesIt`.
 
 **Cost.** Such a statement scans, and may lock, the wider range. A query still gets a warning for the conversion, where MySQL has none.
+
+What remains is the [known issue](../README.md#known-issues) `optional_filter_gives_warning`.

@@ -14,3 +14,5 @@ Sorts and hash tables keep the inputs and the flag, and the NULL row of an outer
 **Tests.** `QueryComparisonTest.viewComputesOnlyTheRowsAndColumnsThatAreRead`, the script `guarded-expressions.sql`, and a case of `SpillTest`.
 
 **Cost.** A sort or join buffer above such a view holds the inputs of a column instead of its value. Not measured. A grouped view or a `UNION` still computes all its rows.
+
+What remains is the [known issue](../README.md#known-issues) `view_fails_on_excluded_row`.

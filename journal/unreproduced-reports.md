@@ -14,7 +14,20 @@ Each of the README's known issues has a test. These reports have none. All attem
 | A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | The simulations of partial cuts and of a loaded relay pass. No real network was tried. |
 | [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | Not run. In each, the values that the transaction read are current at its commit, and no history was found in which a client could tell. |
 | The manual said that open writers get 1213 in a collation migration | Two transactions that stayed open across the migration of their tables both committed. The manual was wrong. |
+| A node that has lost its `connection-ids` file [can repeat the id](bug-connection-id-repeats.md) of a moved session | After two restarts without the file, a node began at unrelated ids. A repeat needs one of 2^25 random starts to land just below a live id, which a test cannot choose. None was seen. |
 | One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
+
+## Within a stated limit
+
+These were compared with the manual, and not run again.
+
+| Report | Limit |
+|---|---|
+| Two transactions both [take the last unit of a hot counter](bug-later-increment-does-not-exclude.md) | One gets 1213, and the stock stays exact, as [Clients](../docs/clients.md#writes-that-do-not-wait) says. |
+| A deadlock of [named locks with row or table locks](bug-named-lock-deadlock-is-not-detected.md) ends by timeout | Release 0.2.0 promised no detection for named locks. |
+| A schema change that another node continues [runs without its `LOCK`](bug-locked-alter-gets-1047-but-commits.md) | A table lock ends with its session, and that session is closed. |
+| A move gives 1213 if [a named lock changed its holder](bug-many-lock-tests-pin-transaction.md) within one statement | A replay fails if a result differs. |
+| Two rebooted members of three [wait beside an empty disk](bug-restored-member-blocks-reboot-of-all.md) | [After reboots](../docs/operations.md#after-an-outage), a bare quorum needs `confirm-disk`. |
 
 ## Latency
 
@@ -36,6 +49,8 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 
 ## Only read in the code, and not tried
 
+- A generated column that [compares JSON text with a column](bug-json-text-compares-case-sensitively.md) keeps the values of an earlier release, like the stored `UPPER` of the README.
+- A view that a view of release 0.1.0 reads is [bound by the old rule](bug-old-view-with-binary-literal-fails.md) for binary literals.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
 - Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.
 - A backup of an abandoned history is not refused with the new archive if both histories have the same epoch at its seqno.

@@ -38,6 +38,10 @@ public final class SocketlessServer {
                 sink, new ChannelEndpoint.Router(subject, ADDRESS), eventLoop, connections, channels);
     }
 
+    public void startDraining() {
+        connections.startDraining();
+    }
+
     public int getConnectionCount() {
         return connectionCount.get();
     }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which one node answers otherwise than a real MySQL 8.4. */
@@ -39,6 +40,7 @@ class SqlKnownIssuesTest {
                 "SELECT _rowid FROM event WHERE id = 1",
                 "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
                 "CREATE VIEW twice AS SELECT id + 1, id + 1 FROM event",
+                "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
                 "UPDATE IGNORE entry SET event_id = (SELECT id FROM event) WHERE id = 1",
                 "CREATE TABLE seat (code VARCHAR(5)); INSERT INTO seat VALUES ('abc'); SET sql_mode = ''; ALTER TABLE seat MODIFY code VARCHAR(2)",
                 "CREATE TABLE seat (kind ENUM('', 'box')); INSERT IGNORE INTO seat VALUES ('x'); SELECT kind + 0 FROM seat",
@@ -47,6 +49,91 @@ class SqlKnownIssuesTest {
     @ExpectedFailure(issue = "listed_differences_from_mysql", message = "MySQL: .*, BlipDB: ")
     void statementsOfTheCompatibilityPageHaveTheResultOfMySql(String script) throws Exception {
         servers.assertSameResult(ENTRIES + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COUNT(*) FROM customer WHERE name = (SELECT MAX(document->>'$.name') FROM booking)",
+                "SELECT FIRST_VALUE(document->>'$.name') OVER () = name FROM booking, customer"
+            })
+    @ExpectedFailure(issue = "json_text_aggregate_is_case_sensitive", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void aggregateOfJsonTextIsComparedInTheCollationOfTheColumn(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE booking (document JSON);
+                INSERT INTO booking VALUES ('{"name": "Ann"}');
+                CREATE TABLE customer (name VARCHAR(9));
+                INSERT INTO customer VALUES ('ann');
+                """ + query);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    BIT(1)          | UPDATE seat SET label = code
+                    BIT(1)          | REPLACE INTO seat (id, label) SELECT id, code FROM seat
+                    INT(4) ZEROFILL | UPDATE seat SET label = code
+                    INT(4) ZEROFILL | REPLACE INTO seat (id, label) SELECT id, code FROM seat
+                    """)
+    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[31], BlipDB: \\[(01|30303031)]")
+    void numberThatIsCopiedToATextColumnIsStoredAsItsDigits(String type, String write) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY, code %s, label VARCHAR(9));
+                INSERT INTO seat VALUES (1, 1, '');
+                %s;
+                SELECT HEX(label) FROM seat""".formatted(type, write));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW report AS SELECT * FROM missing",
+                "CREATE TABLE report SELECT * FROM missing",
+                "LOCK TABLES missing READ"
+            })
+    @ExpectedFailure(
+            issue = "failed_statement_omits_implicit_commit",
+            message = "MySQL: error 1146 \\[1], BlipDB: error 1146 \\[0]")
+    void statementCommitsImplicitlyBeforeItFails(String statement) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            String error = session.executeScript(
+                    "CREATE TABLE seat (id INT PRIMARY KEY); BEGIN; INSERT INTO seat VALUES (1); " + statement);
+            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
+        });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "information_schema_ignores_case", message = "MySQL: \\[0], BlipDB: \\[1]")
+    void tableTypeIsComparedCaseSensitively() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY);
+                SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_type = 'base table'""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, SUM(remaining - 1) AS result FROM stock GROUP BY id",
+                "SELECT id, remaining - 1 AS result FROM stock UNION ALL SELECT 3, 0",
+                "SELECT id, (SELECT remaining - 1 FROM stock other WHERE other.id = stock.id) AS result FROM stock"
+            })
+    @ExpectedFailure(issue = "view_fails_on_excluded_row", message = "MySQL: \\[4], BlipDB: error 1690")
+    void viewDoesNotComputeARowThatTheQueryExcludes(String viewQuery) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE stock (id INT, remaining BIGINT UNSIGNED);
+                INSERT INTO stock VALUES (1, 5), (2, 0);
+                CREATE VIEW report AS %s;
+                SELECT result FROM report WHERE id + 0 = 1""".formatted(viewQuery));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "optional_filter_gives_warning", message = "MySQL: \\[0], BlipDB: \\[[1-9]")
+    void operandThatNoRowEvaluatesGivesNoWarning() throws Exception {
+        servers.assertSameResult(ENTRIES + """
+                PREPARE search FROM "SELECT id FROM event WHERE ? = '' OR id = ?";
+                SET @filter = '';
+                EXECUTE search USING @filter, @filter;
+                SHOW COUNT(*) WARNINGS""");
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package io.blipdb.testkit.interleaving;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The writes of an open transaction that still lock only on their own node. */
+/** Open bugs in which the writes of an open transaction lock too few or too many keys. */
 @Timeout(300)
 class LockKnownIssuesTest {
     @AutoClose
@@ -39,6 +40,28 @@ class LockKnownIssuesTest {
         cluster.executeStatement(writer, "INSERT INTO d.stock VALUES " + rows);
 
         assertIsLocked(10);
+    }
+
+    /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */
+    @Test
+    @ExpectedFailure(issue = "full_lock_table_blocks_unrelated_insert", message = "the last insert.*but was: 1205")
+    void insertDoesNotWaitForOtherKeysThatFillTheLockTable() {
+        cluster.executeStatement(writer, "CREATE TABLE d.item (name VARBINARY(3000) PRIMARY KEY)");
+        for (int firstId = 0; firstId < 2760; firstId += 920) {
+            cluster.executeScript(cluster.openConnection(0), "BEGIN; " + formatInsert(firstId, 920));
+        }
+        SimulatedConnection importer = cluster.openConnection(1);
+        cluster.executeScript(importer, "SET innodb_lock_wait_timeout = 1; BEGIN");
+
+        assertThat(cluster.awaitResult(importer.submitStatement(formatInsert(3000, 200))).errorNumber())
+                .as("the last insert")
+                .isZero();
+    }
+
+    private static String formatInsert(int firstId, int rowCount) {
+        return IntStream.range(firstId, firstId + rowCount)
+                .mapToObj(id -> "('" + Strings.padEnd(String.valueOf(id), 3000, 'x') + "')")
+                .collect(joining(",", "INSERT INTO d.item VALUES ", ""));
     }
 
     private void assertIsLocked(int id) {

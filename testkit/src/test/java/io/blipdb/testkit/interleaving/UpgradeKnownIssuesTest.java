@@ -1,18 +1,28 @@
 package io.blipdb.testkit.interleaving;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Open bugs of a cluster whose upgrade from release 0.1.0 has not ended. */
+/** Open bugs of a cluster during and after its upgrade from release 0.1.0. */
 @Timeout(300)
 class UpgradeKnownIssuesTest {
+    private static final int DUPLICATE_KEY = 1062;
+    private static final int UNKNOWN_TABLE = 1146;
+
+    /** Release 0.1.0 converts this Georgian letter to upper case, and MySQL leaves it unchanged. */
+    private static final String GEORGIAN_LETTER = "'ა'";
+
+    private final AtomicBoolean isUpgraded = new AtomicBoolean();
+
     @AutoClose
-    private final SqlCluster cluster = new SqlCluster(1, FirstClusterVersion::new);
+    private final SqlCluster cluster = new SqlCluster(1, variant -> new FirstClusterVersion(variant, isUpgraded::get));
 
     private final SimulatedConnection first = cluster.openConnection(0);
     private final SimulatedConnection second = cluster.openConnection(1);
@@ -43,5 +53,63 @@ class UpgradeKnownIssuesTest {
                 first, "DELETE FROM shop.customer WHERE name = 'O’Brien'; SELECT * FROM shop.customer");
 
         assertThat(names.listKeys()).as("the names").contains("O'Brien");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "create_table_select_is_not_atomic_during_upgrade", message = "the read.*but was: 0")
+    void tableIsInvisibleUntilItsRowsAreSelected() {
+        SimulatedConnection holder = cluster.openConnection(0);
+        SimulatedConnection observer = cluster.openConnection(0);
+        cluster.executeScript(holder, "BEGIN; SELECT * FROM shop.customer FOR UPDATE");
+        var creation = first.submitStatement("CREATE TABLE shop.report SELECT name FROM shop.customer FOR UPDATE");
+        checkState(cluster.waitUntil(() -> !tryStatement(observer, "SELECT 1 FROM performance_schema.data_lock_waits")
+                .rows()
+                .isEmpty()));
+
+        Response read = tryStatement(second, "SELECT * FROM shop.report");
+        cluster.executeStatement(holder, "COMMIT");
+        cluster.awaitResult(creation);
+
+        assertThat(read.errorNumber()).as("the read").isEqualTo(UNKNOWN_TABLE);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "stored_upper_value_is_outdated", message = "the second insert.*but was: 0")
+    void uniqueStoredColumnRefusesADuplicateAfterTheMigration() {
+        migrateArtist();
+
+        assertThat(tryStatement(first, "INSERT INTO shop.artist (id, name) VALUES (2, " + GEORGIAN_LETTER + ")")
+                        .errorNumber())
+                .as("the second insert")
+                .isEqualTo(DUPLICATE_KEY);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "stored_upper_value_is_outdated", message = "the update.*but was: 1451")
+    void parentWithAStoredKeyIsUpdatedAfterTheMigration() {
+        migrateArtist();
+
+        assertThat(tryStatement(first, "UPDATE shop.artist SET fee = 2").errorNumber())
+                .as("the update")
+                .isZero();
+    }
+
+    /** Stores a parent row and its child at cluster version 1, and returns once their tables are migrated. */
+    private void migrateArtist() {
+        cluster.executeScript(first, """
+                CREATE TABLE shop.artist (id INT PRIMARY KEY, name VARCHAR(9), fee INT,
+                    digest BINARY(16) AS (UNHEX(MD5(UPPER(name)))) STORED UNIQUE);
+                CREATE TABLE shop.concert (digest BINARY(16), FOREIGN KEY (digest) REFERENCES shop.artist (digest));
+                INSERT INTO shop.artist (id, name) VALUES (1, %s);
+                INSERT INTO shop.concert SELECT digest FROM shop.artist""".formatted(GEORGIAN_LETTER));
+        isUpgraded.set(true);
+        cluster.pauseUntilEvicted(2).run();
+        String pendingQuery = "SELECT 1 FROM performance_schema.blipdb_schema_changes";
+        checkState(cluster.waitUntil(
+                () -> cluster.executeStatement(first, pendingQuery).rows().isEmpty()));
+    }
+
+    private Response tryStatement(SimulatedConnection connection, String sql) {
+        return cluster.awaitResult(connection.submitStatement(sql));
     }
 }

@@ -58,6 +58,54 @@ class ReplicationKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "ADD half DECIMAL(9, 2) AS (id / 2) STORED",
+                "MODIFY code VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin"
+            })
+    @ExpectedFailure(issue = "replication_refuses_equal_definitions", message = "the follower's error.*1235: .*ALTER TABLE")
+    void storedColumnThatGetsEqualValuesIsFollowed(String clause) throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
+            followed.getSource().executeSql("""
+                    CREATE DATABASE shop;
+                    CREATE TABLE shop.seat (id INT PRIMARY KEY, code VARCHAR(9) CHARACTER SET utf8mb4, is_box INT AS (code = 'A') STORED);
+                    INSERT INTO shop.seat (id, code) VALUES (2, 'A');
+                    ALTER TABLE shop.seat\s""" + clause);
+
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .as("the follower's error")
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seat MODIFY document JSON PARTITION BY HASH (id) PARTITIONS 2",
+                "ALTER TABLE seat RENAME COLUMN price TO cost",
+                "CREATE TABLE sale (id INT PRIMARY KEY, sold_at DATETIME(6) DEFAULT CURRENT_TIMESTAMP)",
+                "CREATE TABLE draft ENGINE = Aria SELECT id FROM seat; CREATE TABLE sale ENGINE = InnoDB SELECT id FROM draft; ALTER TABLE sale ADD FOREIGN KEY (id) REFERENCES seat (id)"
+            })
+    @ExpectedFailure(
+            issue = "follower_stops_at_mariadb_definitions",
+            message =
+                    "the follower's error.*(near ', DROP CONSTRAINT|cannot be dropped or renamed|Invalid default value|engine ignores)")
+    void definitionOfMariaDbIsFollowed(String script) throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
+            followed.getSource().executeSql("""
+                    CREATE DATABASE shop;
+                    USE shop;
+                    CREATE TABLE seat (id INT PRIMARY KEY, document JSON, price INT, CHECK (price > 0));
+                    INSERT INTO seat VALUES (1, '{}', 1);
+                    """ + script);
+
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .as("the follower's error")
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SET time_zone = 'Europe/Berlin'; CREATE TABLE seat (id INT PRIMARY KEY)",
                 "CREATE TABLE seat (id INT) ENGINE = ARCHIVE; INSERT INTO seat VALUES (1); DELETE FROM seat"
             })

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.LocalRouters;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -64,6 +65,39 @@ class RouterProcessFaultTest {
                 Operator.sendSignal("CONT", paused);
                 assertThatCode(() -> executeSql(session, "SELECT 1"))
                         .as("the session")
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    /** The statements take 160 MB, which fits the first node, but not the two pools of each of the others. */
+    @Test
+    @ExpectedFailure(issue = "move_closes_session_beyond_statement_pool", message = "the sessions.*Communications link failure")
+    void sessionsOutliveTheCrashOfANodeWithALargerHeap() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 3);
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.getNodes().forEach(node -> node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-Xmx300m")));
+            cluster.getNode("node1").setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-Xmx4g"));
+            cluster.start();
+            routers.start();
+            List<Connection> sessions = new ArrayList<>();
+            while (sessions.size() < 10) {
+                Connection session = openConnection(routers.listClientEndpoints().getFirst());
+                // The temporary table pins the session during the setup.
+                executeScript(session, "CREATE DATABASE IF NOT EXISTS shop; CREATE TEMPORARY TABLE shop.cart (id INT)");
+                if (executeSql(session, "SELECT @@wsrep_node_name").contains("node1")) {
+                    prepareStatements(session, 400);
+                    sessions.add(session);
+                }
+            }
+            for (Connection session : sessions) {
+                executeScript(session, "DROP TEMPORARY TABLE shop.cart");
+            }
+            cluster.getNode("node1").kill();
+
+            for (Connection session : sessions) {
+                assertThatCode(() -> executeSql(session, "SELECT 1"))
+                        .as("the sessions")
                         .doesNotThrowAnyException();
             }
         }

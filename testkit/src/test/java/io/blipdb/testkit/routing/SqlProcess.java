@@ -53,6 +53,11 @@ final class SqlProcess {
         return requireNonNull(server).acceptChannel(subject, sink);
     }
 
+    /** Starts the first step of a graceful stop. */
+    void startDraining() {
+        eventLoop.execute(() -> requireNonNull(server).startDraining());
+    }
+
     int getConnectionCount() {
         return server == null ? 0 : server.getConnectionCount();
     }
