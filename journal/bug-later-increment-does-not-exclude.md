@@ -13,3 +13,5 @@
 **Test.** `CrossNodeLockTest.laterIncrementExcludesOnAnotherNode` failed before. Three tests of `ConcurrentWriteTest` and those of `RolledBackDeltaTest` got their deltas from an earlier lock, and now make the counter hot.
 
 **Cost.** A round through the log. A stalled holder delays the counter's other buyers, and counters that are updated in opposite orders can deadlock, as in MySQL.
+
+What remains is the [known issue](../README.md#known-issues) `hot_counter_promises_last_unit_twice`.

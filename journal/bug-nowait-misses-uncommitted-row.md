@@ -12,3 +12,5 @@
 
 **Cost.** A lock on an absent key in the range gives that error too, unlike in InnoDB and 0.2.0, because the lock table cannot tell it from an insert.
 That is the known issue `nowait_fails_for_absent_key`.
+
+At `READ COMMITTED` the row is still missed, also without `NOWAIT` and on the writer's node, where MySQL 8.4 gives 3572 or waits. That is `read_committed_lock_misses_open_insert`.

@@ -23,7 +23,6 @@ These were compared with the manual, and not run again.
 
 | Report | Limit |
 |---|---|
-| Two transactions both [take the last unit of a hot counter](bug-later-increment-does-not-exclude.md) | One gets 1213, and the stock stays exact, as [Clients](../docs/clients.md#writes-that-do-not-wait) says. |
 | A deadlock of [named locks with row or table locks](bug-named-lock-deadlock-is-not-detected.md) ends by timeout | Release 0.2.0 promised no detection for named locks. |
 | A schema change that another node continues [runs without its `LOCK`](bug-locked-alter-gets-1047-but-commits.md) | A table lock ends with its session, and that session is closed. |
 | A move gives 1213 if [a named lock changed its holder](bug-many-lock-tests-pin-transaction.md) within one statement | A replay fails if a result differs. |

@@ -74,7 +74,9 @@ class SqlKnownIssuesTest {
                     INT(4) ZEROFILL | UPDATE seat SET label = code
                     INT(4) ZEROFILL | REPLACE INTO seat (id, label) SELECT id, code FROM seat
                     """)
-    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[31], BlipDB: \\[(01|30303031)]")
+    @ExpectedFailure(
+            issue = "bit_or_zerofill_copy_stores_other_text",
+            message = "MySQL: \\[31], BlipDB: \\[(01|30303031)]")
     void numberThatIsCopiedToATextColumnIsStoredAsItsDigits(String type, String write) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE seat (id INT PRIMARY KEY, code %s, label VARCHAR(9));

@@ -1,5 +1,6 @@
 package io.blipdb.testkit.interleaving;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which the writes of an open transaction lock too few or too many keys. */
 @Timeout(300)
@@ -53,9 +56,49 @@ class LockKnownIssuesTest {
         SimulatedConnection importer = cluster.openConnection(1);
         cluster.executeScript(importer, "SET innodb_lock_wait_timeout = 1; BEGIN");
 
-        assertThat(cluster.awaitResult(importer.submitStatement(formatInsert(3000, 200))).errorNumber())
+        assertThat(cluster.awaitResult(importer.submitStatement(formatInsert(3000, 200)))
+                        .errorNumber())
                 .as("the last insert")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "hot_counter_promises_last_unit_twice", message = "the second sale.*but was: 0")
+    void saleOfTheLastUnitOfAHotCounterExcludesOnAnotherNode() {
+        SimulatedConnection first = cluster.openConnection(1);
+        SimulatedConnection second = cluster.openConnection(2);
+        // Conflicts on both nodes make the counter hot. Their period is virtual time.
+        for (int round = 0; round < 4; round++) {
+            causeConflict(first, second);
+            causeConflict(second, first);
+        }
+        String sale = "UPDATE d.stock SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1";
+        cluster.executeScript(first, "UPDATE d.stock SET remaining = 1 WHERE id = 2; BEGIN; " + sale);
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 1; BEGIN");
+
+        assertThat(cluster.awaitResult(second.submitStatement(sale)).errorNumber())
+                .as("the second sale")
+                .isEqualTo(1205);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id = 3", "id > 2"})
+    @ExpectedFailure(issue = "read_committed_lock_misses_open_insert", message = "the error of NOWAIT.*but was: 0")
+    void nowaitAtReadCommittedFailsForAnUncommittedRow(String condition) {
+        cluster.executeStatement(writer, "INSERT INTO d.stock VALUES (3, 1)");
+        SimulatedConnection reader = cluster.openConnection(1);
+        cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN");
+        Response response = cluster.awaitResult(
+                reader.submitStatement("SELECT id FROM d.stock WHERE " + condition + " FOR UPDATE NOWAIT"));
+
+        assertThat(response.errorNumber()).as("the error of NOWAIT").isEqualTo(Response.LOCK_NOT_AVAILABLE);
+    }
+
+    private void causeConflict(SimulatedConnection loser, SimulatedConnection winner) {
+        cluster.executeScript(loser, "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM d.stock WHERE id = 2");
+        cluster.executeStatement(winner, "UPDATE d.stock SET remaining = remaining + 1 WHERE id = 2");
+        Response response = cluster.awaitResult(loser.submitStatement("DELETE FROM d.stock WHERE id = 2"));
+        checkState(response.errorNumber() == Response.CONFLICT, "the DELETE ended with %s", response);
     }
 
     private static String formatInsert(int firstId, int rowCount) {

@@ -61,7 +61,9 @@ class ReplicationKnownIssuesTest {
                 "ADD half DECIMAL(9, 2) AS (id / 2) STORED",
                 "MODIFY code VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin"
             })
-    @ExpectedFailure(issue = "replication_refuses_equal_definitions", message = "the follower's error.*1235: .*ALTER TABLE")
+    @ExpectedFailure(
+            issue = "replication_refuses_equal_definitions",
+            message = "the follower's error.*1235: .*ALTER TABLE")
     void storedColumnThatGetsEqualValuesIsFollowed(String clause) throws Exception {
         try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
             followed.getSource().executeSql("""

@@ -72,7 +72,9 @@ class RouterProcessFaultTest {
 
     /** The statements take 160 MB, which fits the first node, but not the two pools of each of the others. */
     @Test
-    @ExpectedFailure(issue = "move_closes_session_beyond_statement_pool", message = "the sessions.*Communications link failure")
+    @ExpectedFailure(
+            issue = "move_closes_session_beyond_statement_pool",
+            message = "the sessions.*Communications link failure")
     void sessionsOutliveTheCrashOfANodeWithALargerHeap() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 3);
                 LocalRouters routers = new LocalRouters(cluster, 1)) {
@@ -82,7 +84,8 @@ class RouterProcessFaultTest {
             routers.start();
             List<Connection> sessions = new ArrayList<>();
             while (sessions.size() < 10) {
-                Connection session = openConnection(routers.listClientEndpoints().getFirst());
+                Connection session =
+                        openConnection(routers.listClientEndpoints().getFirst());
                 // The temporary table pins the session during the setup.
                 executeScript(session, "CREATE DATABASE IF NOT EXISTS shop; CREATE TEMPORARY TABLE shop.cart (id INT)");
                 if (executeSql(session, "SELECT @@wsrep_node_name").contains("node1")) {
