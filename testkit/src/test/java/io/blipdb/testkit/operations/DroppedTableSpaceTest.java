@@ -13,6 +13,7 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DroppedTableSpaceTest {
     private static final long VOLUME_BYTES = 384L << 20;
     private static final long LARGE_VOLUME_BYTES = 1L << 30;
+    private static final int BANNER_COUNT = 32;
     private static final int TABLE_FULL = 1114;
     private static final Duration FULL_DURATION = Duration.ofSeconds(10);
 
@@ -91,6 +93,47 @@ class DroppedTableSpaceTest {
 
             Path store = dataDirectory.resolve("store");
             waitUntil("the rows are freed", () -> measureSizeBytes(store) < LARGE_VOLUME_BYTES / 16);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "dropped_table_under_snapshot_stops_updates", message = "the update is accepted")
+    void smallTableIsUpdatedWhileASnapshotKeepsALargeDroppedOne(@TempDir Path directory) throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        LocalCluster cluster = Operator.createCluster(directory, 1);
+        LocalNode node = cluster.getNode("node1");
+        try (var _ = new LoopVolume(
+                        directory.resolve("node1.img"), node.getConfig().dataDirectory(), LARGE_VOLUME_BYTES);
+                cluster) {
+            cluster.start();
+            BookingWriter.createTable(node);
+            executeSql(node, "CREATE TABLE shop.posters (id INT PRIMARY KEY, image LONGBLOB)");
+            executeSql(node, "CREATE TABLE shop.banners (id INT PRIMARY KEY, image LONGBLOB)");
+            insertImages(node, LARGE_VOLUME_BYTES / 2);
+            flushStore(node, directory.resolve("first"));
+
+            try (Connection reader = Operator.openConnection(node)) {
+                executeSql(reader, "BEGIN");
+                executeSql(reader, "SELECT COUNT(*) FROM shop.bookings");
+                executeSql(node, "DROP TABLE shop.posters");
+                flushStore(node, directory.resolve("second"));
+
+                replaceBanners(node, 4 * LARGE_VOLUME_BYTES);
+            }
+        }
+    }
+
+    private static void replaceBanners(LocalNode node, long totalBytes) throws Exception {
+        var random = new Random(1);
+        byte[] image = new byte[1 << 20];
+        try (Connection connection = Operator.openConnection(node);
+                PreparedStatement replace = connection.prepareStatement("REPLACE INTO shop.banners VALUES (?, ?)")) {
+            for (int index = 0; index < totalBytes / image.length; index++) {
+                random.nextBytes(image);
+                replace.setInt(1, index % BANNER_COUNT);
+                replace.setBytes(2, image);
+                assertThat(tryInsert(replace)).as("the update is accepted").isTrue();
+            }
         }
     }
 
