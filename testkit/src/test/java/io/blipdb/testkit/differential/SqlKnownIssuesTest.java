@@ -238,15 +238,16 @@ class SqlKnownIssuesTest {
                     WHERE login IN (SELECT name FROM customer UNION SELECT details->>'$.name' FROM customer)""");
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"IF(id = 1, ?, details)", "COALESCE(?, details)", "GREATEST(?, details)"})
     @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[\\[1,2]], BlipDB: \\[\\[1, 2]]")
-    void textParameterBesideJsonIsSelectedUnchanged() throws Exception {
+    void textParameterBesideJsonIsSelectedUnchanged(String expression) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE sale (id INT, details JSON);
-                INSERT INTO sale VALUES (1, '[]');
-                PREPARE query FROM 'SELECT IF(id = 1, ?, details) FROM sale';
+                INSERT INTO sale VALUES (1, '1');
+                PREPARE query FROM 'SELECT %s FROM sale';
                 SET @details = '[1,2]';
-                EXECUTE query USING @details""");
+                EXECUTE query USING @details""".formatted(expression));
     }
 
     @ParameterizedTest
@@ -261,5 +262,22 @@ class SqlKnownIssuesTest {
                 PREPARE query FROM 'SELECT %s FROM sale';
                 SET @number = 5;
                 EXECUTE query USING @number""".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET @value = '2'; PREPARE query FROM 'SELECT CAST(IF(id = 1, ?, price) AS CHAR) FROM sale'",
+                "SET @value = 20240105; PREPARE query FROM 'SELECT DATE_FORMAT(IF(id = 1, ?, sold_at), ''%Y'') FROM sale'"
+            })
+    @ExpectedFailure(
+            issue = "conditional_parameter_is_converted",
+            message = "MySQL: \\[(2|2024)], BlipDB: \\[(2.00|null)]")
+    void parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader(String preparation) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(8, 2), sold_at TIME);
+                INSERT INTO sale VALUES (1, 1.50, '10:00:00');
+                %s;
+                EXECUTE query USING @value""".formatted(preparation));
     }
 }
