@@ -150,6 +150,14 @@ class SqlKnownIssuesTest {
         servers.assertSameResult(script);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE PRIMARY KEY", "DATETIME NOT NULL"})
+    @ExpectedFailure(issue = "temporary_table_gets_zero_date", message = "MySQL: error 1292.*, BlipDB: (?!error)")
+    void addedColumnOfATemporaryTableRefusesTheZeroDate(String definition) throws Exception {
+        servers.assertSameResult(
+                "CREATE TEMPORARY TABLE t (id INT); INSERT INTO t VALUES (1); ALTER TABLE t ADD k " + definition);
+    }
+
     @Test
     @ExpectedFailure(issue = "table_copy_keeps_stored_value", message = "MySQL: \\[2024-01-02], BlipDB: \\[2024-01-01]")
     void tableCopyComputesAStoredColumnInTheTimeZoneOfItsSession() throws Exception {
