@@ -38,6 +38,11 @@ final class ScriptedRouter {
         return opened;
     }
 
+    /** Connects a client without waiting for its login. */
+    void startLogin() {
+        var _ = new SimulatedClient(router, _ -> {});
+    }
+
     /** Executes statements that must succeed, and returns the first column of their rows. */
     @CanIgnoreReturnValue
     List<String> executeRequest(SimulatedClient client, String sql) {

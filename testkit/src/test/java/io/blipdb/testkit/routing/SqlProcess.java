@@ -44,6 +44,10 @@ final class SqlProcess {
         return node.isRunning() && node.getProcess().equals(process);
     }
 
+    SqlEngine getEngine() {
+        return engine;
+    }
+
     Executor getEventLoop() {
         return eventLoop;
     }
