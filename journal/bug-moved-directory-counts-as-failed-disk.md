@@ -6,11 +6,12 @@ Two of the three rebooted with volume snapshots, and the third one's complete di
 **Cause.** Every member with another incarnation counted as a failed disk, which left room for only one rollback among five. A moved directory has lost nothing. An election consults its log
 only after a cold start, and the members that were cut off had kept running.
 
-**Fix.** A member counts as failed only while its log is not better than the local one. Followers copy a better log anyway, so the cluster still resumes, with the commit.
-Read barriers count no member as failed: in the simulator, replies from before that catch-up completed a quorum afterwards, and gave a stale read.
+**First fix.** A member counted as failed only while its log was not better than the local one. A second independent test then lost a commit with weights 1, 1, 0, 1, 1 and with 2, 2, 1, 1, 3:
+two holders were restored, the third was cut off, and the directory of a light member that never held the commit was moved. That member left room for only one rollback, and was too light to complete the other quorum.
 
-**Rejected.** Never counting a copied directory, which would need `confirm-disk` after a reboot of all.
+**Fix.** Both changes are reverted, so a quorum again does without any minority of unconfirmed members.
 
-**Test.** `SimulatedRollbackTest.commitInAMovedDirectorySurvivesTheRollbackOfItsOtherTwoHolders` fails with `SequencerCompleteness` without the first change, and with `FreshReads` without the second.
+**Tests.** `SimulatedRollbackTest.movedDirectoryWithoutWeightLetsNoTwoRolledBackVolumesCompleteAQuorum` failed with `SequencerCompleteness` before the revert.
+`twoRolledBackHoldersCompleteNoQuorumBesideTheMovedDirectoryOfTheThird` has the first case.
 
-**Cost.** Beside a replaced disk, reads wait for the view that confirms the rebooted members.
+**Cost.** A reboot of all beside an empty, copied or restored directory can need `confirm-disk` again.

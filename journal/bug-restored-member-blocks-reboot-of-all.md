@@ -1,5 +1,7 @@
 # One restored disk keeps a rebooted cluster from resuming
 
+**Open.** The fix below was reverted, because it [lost commits beside a moved directory](bug-moved-directory-counts-as-failed-disk.md). Its tests are expected failures.
+
 **Found by** an independent test of the membership fixes. All machines rebooted, one with a restored disk, and the cluster waited for `confirm-disk` although every member was present.
 Release 0.2.0 resumed. The test's script was lost; the simulator showed two causes.
 

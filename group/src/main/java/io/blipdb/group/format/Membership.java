@@ -6,7 +6,6 @@ import io.blipdb.group.View;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -55,24 +54,19 @@ public record Membership(
         return voterSets.size() > 1;
     }
 
-    /** Returns whether the voters that satisfy {@code condition} would be a quorum if all were confirmed. */
-    public boolean isMajority(Predicate<Voter> condition) {
-        return isQuorum(condition, _ -> DiskState.CONFIRMED);
-    }
-
-    /** See {@link VoterSet#isQuorum(Predicate, Function)}. */
-    public boolean isQuorum(Predicate<Voter> condition, Function<Voter, DiskState> diskStates) {
-        return voterSets.getFirst().isQuorum(condition, diskStates)
-                && (!isJoint() || voterSets.getLast().isQuorum(condition, diskStates));
+    /** See {@link VoterSet#isQuorum(Predicate, Predicate)}. */
+    public boolean isQuorum(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
+        return voterSets.getFirst().isQuorum(condition, isConfirmed)
+                && (!isJoint() || voterSets.getLast().isQuorum(condition, isConfirmed));
     }
 
     public boolean isUnanimous(Predicate<Voter> condition) {
         return voterSets.stream().allMatch(set -> set.voters().stream().allMatch(condition));
     }
 
-    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Function<Voter, DiskState> diskStates) {
-        long value = voterSets.getFirst().findQuorumValue(valueFunction, diskStates);
-        return isJoint() ? Math.min(value, voterSets.getLast().findQuorumValue(valueFunction, diskStates)) : value;
+    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Predicate<Voter> isConfirmed) {
+        long value = voterSets.getFirst().findQuorumValue(valueFunction, isConfirmed);
+        return isJoint() ? Math.min(value, voterSets.getLast().findQuorumValue(valueFunction, isConfirmed)) : value;
     }
 
     /** Returns whether every quorum includes a quorum of the configured members with their configured weights. */

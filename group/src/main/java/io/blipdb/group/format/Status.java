@@ -47,9 +47,6 @@ public record Status(
             0,
             VersionRange.UNKNOWN);
 
-    /** The bit of {@code fitness} that is set if the member is a voter according to its own log. */
-    public static final int VOTING_BIT = 64;
-
     static final int SIZE_BYTES = 4 + 6 * Long.BYTES + 3 * LogPosition.SIZE_BYTES + VersionRange.SIZE_BYTES;
 
     void writeTo(ByteBuffer target) {

@@ -3,7 +3,6 @@ package io.blipdb.group.format;
 import io.blipdb.group.Member;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -23,14 +22,14 @@ public record VoterSet(List<Voter> voters) {
     }
 
     public boolean isQuorum(Predicate<Voter> condition) {
-        return isQuorum(condition, _ -> DiskState.CONFIRMED);
+        return isQuorum(condition, _ -> true);
     }
 
     /**
      * Returns whether the voters that satisfy {@code condition} are a quorum that intersects every other quorum even
      * without any minority of them that is not confirmed, and so may have forgotten what it promised or acknowledged.
      */
-    public boolean isQuorum(Predicate<Voter> condition, Function<Voter, DiskState> diskStates) {
+    public boolean isQuorum(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
         int countBalance = 0;
         int weightBalance = 0;
         boolean hasUnconfirmedVoter = false;
@@ -38,33 +37,27 @@ public record VoterSet(List<Voter> voters) {
             int sign = condition.test(voter) ? 1 : -1;
             countBalance += sign;
             weightBalance += sign * voter.weight();
-            hasUnconfirmedVoter |= sign > 0 && diskStates.apply(voter) != DiskState.CONFIRMED;
+            hasUnconfirmedVoter |= sign > 0 && !isConfirmed.test(voter);
         }
-        return countBalance > 0 && weightBalance > 0 && !(hasUnconfirmedVoter && canBeBypassed(condition, diskStates));
+        return countBalance > 0 && weightBalance > 0 && !(hasUnconfirmedVoter && canBeBypassed(condition, isConfirmed));
     }
 
-    /**
-     * Returns whether the voters outside {@code condition} are a quorum with the heaviest unconfirmed minority. Replaced
-     * disks are part of that minority, but one unconfirmed voter is always assumed to be rolled back.
-     */
-    private boolean canBeBypassed(Predicate<Voter> condition, Function<Voter, DiskState> diskStates) {
-        long replacedCount = voters.stream()
-                .filter(voter -> diskStates.apply(voter) == DiskState.REPLACED)
-                .count();
+    /** Returns whether the voters outside {@code condition} are a quorum with the heaviest unconfirmed minority. */
+    private boolean canBeBypassed(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
         List<Voter> rolledBackVoters = voters.stream()
-                .filter(condition.and(voter -> diskStates.apply(voter) != DiskState.CONFIRMED))
+                .filter(condition.and(isConfirmed.negate()))
                 .sorted(Comparator.comparingInt(Voter::weight).reversed())
-                .limit(Math.max(1, (voters.size() - 1) / 2 - replacedCount))
+                .limit(Math.max(1, (voters.size() - 1) / 2))
                 .toList();
         return isQuorum(condition.negate().or(rolledBackVoters::contains));
     }
 
     /** Returns the highest value that a quorum has reached. */
-    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Function<Voter, DiskState> diskStates) {
+    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Predicate<Voter> isConfirmed) {
         long highest = Long.MIN_VALUE;
         for (Voter voter : voters) {
             long value = valueFunction.applyAsLong(voter);
-            if (value > highest && isQuorum(other -> valueFunction.applyAsLong(other) >= value, diskStates)) {
+            if (value > highest && isQuorum(other -> valueFunction.applyAsLong(other) >= value, isConfirmed)) {
                 highest = value;
             }
         }

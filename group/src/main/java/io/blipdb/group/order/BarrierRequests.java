@@ -53,7 +53,7 @@ final class BarrierRequests {
     void onReply(Peer sender, long roundId) {
         if (!hasFastestQuorum && roundId >= broadcastRoundId) {
             fastestMemberIds.set(sender.getId());
-            hasFastestQuorum = context.peers().isReadQuorum(this::isFastest);
+            hasFastestQuorum = context.peers().isQuorum(this::isFastest);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.format.Status;
-
 /** The bits of {@link Status#fitness}, and the one score by which elections and resignations compare members. */
 public final class Fitness {
     static final int CENTRAL = 1;
@@ -13,7 +11,7 @@ public final class Fitness {
     static final int HEALTHY = 8;
     static final int CAUGHT_UP = 16;
     static final int STAYING = 32;
-    static final int VOTING = Status.VOTING_BIT;
+    static final int VOTING = 64;
     private static final int SENDER_REQUIREMENTS = HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 

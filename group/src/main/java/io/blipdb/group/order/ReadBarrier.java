@@ -120,7 +120,7 @@ public final class ReadBarrier {
     }
 
     private boolean isAnswered(Round round) {
-        return peers.isReadQuorum(peer -> peer.getBarrierReply().roundId() >= round.id());
+        return peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id());
     }
 
     /**
@@ -137,7 +137,7 @@ public final class ReadBarrier {
     private LogPosition chooseTarget(Round round, Peer candidate, LogPosition knownTarget) {
         LogPosition position = candidate.getBarrierReply().durable();
         boolean isBetter = knownTarget.isAfter(position)
-                && peers.isReadQuorum(peer -> peer.getBarrierReply().roundId() >= round.id()
+                && peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id()
                         && !peer.getBarrierReply().durable().isAfter(position));
         return isBetter ? position : knownTarget;
     }

@@ -5,9 +5,7 @@ import io.blipdb.group.GroupConfig;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
-import io.blipdb.group.format.DiskState;
 import io.blipdb.group.format.Membership;
-import io.blipdb.group.format.Status;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
 import io.blipdb.group.transport.PeerAddress;
@@ -110,23 +108,12 @@ public final class Peers {
 
     public boolean isQuorum(Predicate<Peer> condition) {
         return replica.isMembershipKnown()
-                && replica.getMembership().isQuorum(voter -> satisfies(voter, condition), this::getDiskState);
-    }
-
-    /** Like {@link #isQuorum(Predicate)}, but no disk counts as replaced: a reply may predate the catch-up with it. */
-    public boolean isReadQuorum(Predicate<Peer> condition) {
-        return replica.isMembershipKnown()
-                && replica.getMembership()
-                        .isQuorum(
-                                voter -> satisfies(voter, condition),
-                                voter -> getDiskState(voter) == DiskState.CONFIRMED
-                                        ? DiskState.CONFIRMED
-                                        : DiskState.UNCONFIRMED);
+                && replica.getMembership().isQuorum(voter -> satisfies(voter, condition), this::isConfirmed);
     }
 
     /** Returns whether the members that satisfy {@code condition} would be a quorum if all were confirmed. */
     public boolean isMajority(Predicate<Peer> condition) {
-        return replica.getMembership().isMajority(voter -> satisfies(voter, condition));
+        return replica.getMembership().isQuorum(voter -> satisfies(voter, condition), _ -> true);
     }
 
     /** Returns {@link #isMajority} over member ids as of now, for use on any thread. */
@@ -136,13 +123,13 @@ public final class Peers {
                 .flatMap(set -> set.voters().stream())
                 .filter(this::isCurrent)
                 .collect(Collectors.toUnmodifiableSet());
-        return memberIds ->
-                membership.isMajority(voter -> currentVoters.contains(voter) && memberIds.contains(voter.memberId()));
+        return memberIds -> membership.isQuorum(
+                voter -> currentVoters.contains(voter) && memberIds.contains(voter.memberId()), _ -> true);
     }
 
     /** Evaluates {@code voters} in place of the current ones. */
     public boolean isQuorum(VoterSet voters, Predicate<Peer> condition) {
-        return voters.isQuorum(voter -> satisfies(voter, condition), this::getDiskState);
+        return voters.isQuorum(voter -> satisfies(voter, condition), this::isConfirmed);
     }
 
     /** Returns the highest value that a quorum has reached, or {@link ProtocolClock#NEVER} if there is no quorum. */
@@ -155,7 +142,7 @@ public final class Peers {
                         voter -> isCurrent(voter)
                                 ? valueFunction.applyAsLong(peersById[voter.memberId()])
                                 : ProtocolClock.NEVER,
-                        this::getDiskState);
+                        this::isConfirmed);
     }
 
     /**
@@ -294,17 +281,8 @@ public final class Peers {
         return isCurrent(voter) && condition.test(peersById[voter.memberId()]);
     }
 
-    private DiskState getDiskState(Voter voter) {
-        Peer peer = peersById[voter.memberId()];
-        if (isCurrent(voter)) {
-            return isConfirmed(peer) ? DiskState.CONFIRMED : DiskState.UNCONFIRMED;
-        }
-        // A vote that the local log lacks means that the new disk has caught up, and no longer counts as failed.
-        boolean hasUnknownVote = (peer.getStatus().fitness() & Status.VOTING_BIT) != 0 && !isVoter(peer);
-        // A moved directory may have lost nothing, so it counts as failed only once the local log has caught up with
-        // it.
-        boolean hasBetterLog = peer.getStatus().last().isAfter(replica.getLast());
-        return peer.isHeard() && !hasUnknownVote && !hasBetterLog ? DiskState.REPLACED : DiskState.UNCONFIRMED;
+    private boolean isConfirmed(Voter voter) {
+        return isConfirmed(peersById[voter.memberId()]);
     }
 
     private boolean isCurrent(Voter voter) {

@@ -3,7 +3,6 @@ package io.blipdb.group.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -40,35 +39,8 @@ class QuorumTest {
                 .filter(mask -> Integer.bitCount(mask) == 1 || 2 * Integer.bitCount(mask) < weights.size())
                 .anyMatch(mask -> set.isQuorum(selectVoters(~presentMask | mask)));
 
-        assertThat(set.isQuorum(selectVoters(presentMask), createDiskStates(confirmedMask, 0)))
+        assertThat(set.isQuorum(selectVoters(presentMask), selectVoters(confirmedMask)))
                 .isEqualTo(set.isQuorum(selectVoters(presentMask)) && !canBeBypassed);
-    }
-
-    @Property
-    void replacedDisksArePartOfTheMinorityThatMayHaveForgotten(
-            @ForAll @Size(min = 1, max = 7) List<@IntRange(max = 3) Integer> weights,
-            @ForAll @IntRange(max = 127) int presentMask,
-            @ForAll @IntRange(max = 127) int confirmedMask,
-            @ForAll @IntRange(max = 127) int candidateMask) {
-        VoterSet set = createVoterSet(weights);
-        int replacedMask = candidateMask & ~presentMask & ((1 << weights.size()) - 1);
-        boolean canBeBypassed = IntStream.range(1, 1 << weights.size())
-                .filter(mask -> (mask & presentMask & ~confirmedMask) == mask)
-                .filter(mask ->
-                        Integer.bitCount(mask) == 1 || 2 * Integer.bitCount(mask | replacedMask) < weights.size())
-                .anyMatch(mask -> set.isQuorum(selectVoters(~presentMask | mask)));
-
-        assertThat(set.isQuorum(selectVoters(presentMask), createDiskStates(confirmedMask, replacedMask)))
-                .isEqualTo(set.isQuorum(selectVoters(presentMask)) && !canBeBypassed);
-    }
-
-    private static Function<Voter, DiskState> createDiskStates(int confirmedMask, int replacedMask) {
-        return voter -> {
-            if (selectVoters(replacedMask).test(voter)) {
-                return DiskState.REPLACED;
-            }
-            return selectVoters(confirmedMask).test(voter) ? DiskState.CONFIRMED : DiskState.UNCONFIRMED;
-        };
     }
 
     private static Predicate<Voter> selectVoters(int mask) {
@@ -80,12 +52,9 @@ class QuorumTest {
         VoterSet three = createVoterSet(List.of(1, 1, 1));
         VoterSet five = createVoterSet(List.of(1, 1, 1, 1, 1));
         Membership joint = Membership.createUnformed(1, List.of(), 0).withVoterSets(List.of(five, three));
-        assertThat(five.findQuorumValue(Voter::memberId, _ -> DiskState.CONFIRMED))
-                .isEqualTo(2);
-        assertThat(joint.findQuorumValue(Voter::memberId, _ -> DiskState.CONFIRMED))
-                .isEqualTo(1);
-        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2, _ -> DiskState.CONFIRMED))
-                .isFalse();
+        assertThat(five.findQuorumValue(Voter::memberId, _ -> true)).isEqualTo(2);
+        assertThat(joint.findQuorumValue(Voter::memberId, _ -> true)).isEqualTo(1);
+        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2, _ -> true)).isFalse();
     }
 
     private static VoterSet createVoterSet(List<Integer> weights) {

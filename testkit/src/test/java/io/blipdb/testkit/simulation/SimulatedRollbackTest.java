@@ -52,6 +52,7 @@ class SimulatedRollbackTest {
 
     @ParameterizedTest
     @CsvSource({"3, 1", "5, 1", "5, 2", "7, 3"})
+    @ExpectedFailure(issue = "restored_member_blocks_reboot_of_all", message = "Progress")
     void allMembersResumeAfterRebootsWithAMinorityOfRolledBackVolumes(int nodeCount, int rolledBackCount) {
         try (var test = new ScriptedCluster(nodeCount)) {
             List<SimulatedNode> rolledBackNodes = test.cluster.getNodes().subList(0, rolledBackCount);
@@ -70,7 +71,7 @@ class SimulatedRollbackTest {
             }
 
             test.simulation.startAllNodes();
-            test.verifyRecovery();
+            assertThatCode(test::verifyRecovery).doesNotThrowAnyException();
             assertThat(rolledBackNodes)
                     .allMatch(node -> node.getEvents().toString().contains("the disk was rolled back"));
         }
@@ -78,6 +79,7 @@ class SimulatedRollbackTest {
 
     @ParameterizedTest
     @CsvSource({"5, 1, true", "5, 1, false", "7, 2, true", "7, 2, false"})
+    @ExpectedFailure(issue = "restored_member_blocks_reboot_of_all", message = "Progress")
     void allMembersResumeAfterRebootsWithReplacedDisks(int nodeCount, int replacedCount, boolean isFileCopy) {
         try (var test = new ScriptedCluster(nodeCount)) {
             RandomGenerator random = test.scheduler.getRandom();
@@ -87,7 +89,7 @@ class SimulatedRollbackTest {
             }
 
             test.simulation.startAllNodes();
-            test.verifyRecovery();
+            assertThatCode(test::verifyRecovery).doesNotThrowAnyException();
         }
     }
 
@@ -118,13 +120,15 @@ class SimulatedRollbackTest {
             test.cluster.startNode(test.cluster.getNode(1));
             assertLastThreeWait(test);
             test.simulation.startAllNodes();
+            test.runForMillis(2000);
+            test.getNodes(0, 3, 4).forEach(node -> node.getProcess().getGroup().confirmDisk());
             test.verifyRecovery();
         }
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-    void commitInAMovedDirectorySurvivesTheRollbackOfItsOtherTwoHolders(long seed) {
+    void twoRolledBackHoldersCompleteNoQuorumBesideTheMovedDirectoryOfTheThird(long seed) {
         try (var test = new ScriptedCluster(ClusterProfile.createDefault(5), Variant.PRODUCTION, seed)) {
             // Packets that arrived late would expose the rollbacks.
             Runnable endPartition = test.cluster
@@ -149,7 +153,28 @@ class SimulatedRollbackTest {
             endPartition.run();
             test.runForMillis(2000);
             test.cluster.startNode(holder);
-            test.verifyRecovery();
+            test.runForMillis(5000);
+            assertThat(test.cluster.getNodes()).noneMatch(SimulatedNode::isPrimary);
+        }
+    }
+
+    @Test
+    void movedDirectoryWithoutWeightLetsNoTwoRolledBackVolumesCompleteAQuorum() {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(List.of(1, 1, 1, 1, 0)), Variant.PRODUCTION)) {
+            test.getNodes(3, 4).forEach(SimulatedNode::kill);
+            test.simulation.awaitCommits();
+            NodeStorage firstSnapshot = test.cluster.getNode(1).getStorage().snapshotVolume();
+            NodeStorage secondSnapshot = test.cluster.getNode(2).getStorage().snapshotVolume();
+            test.runForMillis(1000);
+            test.getNodes(0, 1, 2).forEach(SimulatedNode::losePower);
+            test.runForMillis(100);
+            test.cluster.getNode(1).replaceStorage(firstSnapshot);
+            test.cluster.getNode(2).replaceStorage(secondSnapshot);
+            SimulatedNode movedNode = test.cluster.getNode(4);
+            movedNode.replaceStorage(movedNode.getStorage().copyFiles(test.scheduler.getRandom()));
+
+            test.cluster.startNode(test.cluster.getNode(1));
+            assertLastThreeWait(test);
         }
     }
 
