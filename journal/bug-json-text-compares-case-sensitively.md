@@ -12,6 +12,4 @@
 
 **Tests.** The script `coercible-text.sql` of `DifferentialTest`.
 
-**Cost.** A generated column that makes such a comparison keeps its old values until it is added again. Aggregates and window functions of JSON text still compare as `utf8mb4_bin`.
-
-What remains is the [known issue](../README.md#known-issues) `json_text_aggregate_is_case_sensitive`.
+**Cost.** A generated column that makes such a comparison keeps its old values until it is added again.

@@ -1,6 +1,6 @@
 # A condition on a user variable is evaluated for each row where MySQL evaluates it first
 
-**Found by** an independent test of the fixes of queries. **Open.**
+**Found by** an independent test of the fixes of queries.
 
 **Symptom.** After `SET @n = 0`, `UPDATE t SET position = (@n := @n + 1) WHERE @n = 0 ORDER BY id` changes one row, where MySQL and release 0.2.0 change all.
 `SELECT DISTINCT`, and an `IN` or `EXISTS` subquery that reads `@n`, also select other rows. Beside a derived table with `RAND()`,
@@ -10,6 +10,13 @@ a false condition on any variable no longer prevents the join, so the query can 
 [load_data_subquery_reuses_first_row](bug-load-data-subquery-reuses-first-row.md) evaluate such conditions for each row, between the assignments.
 In some plans MySQL collects the rows, or materializes the subquery, before the first assignment.
 
-**Not fixed.** No fix was tried. Both fixes stay, because the usual ancestor query returned no rows without the first, and `LOAD DATA` stored wrong values without the second.
+**Fix.** A single-table `UPDATE` that assigns a variable selects all rows first if it has `ORDER BY`, or changes the primary key or the first index that its condition restricts.
+An uncorrelated `IN` or `EXISTS` that MySQL converts to a semijoin runs once. So does a condition that only assigns a constant, such as `0 = (@n := 0)`.
+A derived table makes a variable vary only if the statement assigns that variable.
 
-**Tests.** `SqlKnownIssuesTest.conditionOnAVariableSelectsTheRowsThatMySqlSelects` and `semiJoinReadsAVariableBeforeItsFirstAssignment`.
+**Tests.** `QueryComparisonTest.conditionOnAVariableSelectsTheRowsThatMySqlSelects` and `semiJoinReadsAVariableBeforeItsFirstAssignment`.
+
+**Cost.** Such an `UPDATE` buffers its rows once more; not measured.
+
+What remains is the [known issue](../README.md#known-issues) `variable_condition_is_checked_for_each_row`. There the order of evaluation follows MySQL's choice of temporary tables
+and semijoin strategies, and no fix was tried.

@@ -1,6 +1,8 @@
 package io.blipdb.sql.expression;
 
+import com.google.common.collect.Comparators;
 import io.blipdb.sql.type.SqlType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,14 @@ public record RowValue(
 
     public RowValue(int index, SqlType type, boolean nullable) {
         this(index, type, nullable, Coercibility.IMPLICIT, null);
+    }
+
+    /** Returns this value as the result of a function of {@code arguments}, whose strongest coercibility its text takes. */
+    public RowValue inheritCoercibility(List<Expression> arguments) {
+        Coercibility strongest = Comparators.min(Coercions.findStrongestCoercibility(arguments), Coercibility.LITERAL);
+        return type.isString() && strongest != Coercibility.NONE
+                ? new RowValue(index, type, nullable, strongest, lazyValue)
+                : this;
     }
 
     @Override

@@ -20,13 +20,11 @@ import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of information_schema, performance_schema and mysql. Their columns are in system-tables.properties. */
 public final class SystemTables {
     private static final int VARCHAR_LENGTH = 256;
-    private static final Pattern CASE_SENSITIVE_COLUMN = Pattern.compile(".*_SCHEMA|SCHEMA_NAME|.*TABLE_NAME");
     private static final ImmutableMap<QualifiedName, List<ResultColumn>> COLUMNS = readColumns();
 
     private SystemTables() {}
@@ -166,13 +164,10 @@ public final class SystemTables {
             case "timestamp" -> SqlType.TIMESTAMP;
             case "datetime" -> SqlType.DATETIME;
             case "json" -> SqlType.JSON;
-            case "text" -> SqlType.ofText(SqlType.LONG_LOB_BYTES, Collation.UTF8MB3_BIN);
-            default ->
-                SqlType.ofVarchar(
-                        VARCHAR_LENGTH,
-                        CASE_SENSITIVE_COLUMN.matcher(column.name()).matches()
-                                ? Collation.UTF8MB3_BIN
-                                : Collation.UTF8MB3_GENERAL_CI);
+            case "text" -> SqlType.ofText(SqlType.LONG_LOB_BYTES, Collation.UTF8MB3_GENERAL_CI);
+            case "text_bin" -> SqlType.ofText(SqlType.LONG_LOB_BYTES, Collation.UTF8MB3_BIN);
+            case "varchar_bin" -> SqlType.ofVarchar(VARCHAR_LENGTH, Collation.UTF8MB3_BIN);
+            default -> SqlType.ofVarchar(VARCHAR_LENGTH, Collation.UTF8MB3_GENERAL_CI);
         };
     }
 }

@@ -37,6 +37,113 @@ class QueryComparisonTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT COUNT(*) FROM customer WHERE name = (SELECT MAX(document->>'$.name') FROM booking)",
+                "SELECT FIRST_VALUE(document->>'$.name') OVER () = name FROM booking, customer"
+            })
+    void aggregateOfJsonTextIsComparedInTheCollationOfTheColumn(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE booking (document JSON);
+                INSERT INTO booking VALUES ('{"name": "Ann"}');
+                CREATE TABLE customer (name VARCHAR(9));
+                INSERT INTO customer VALUES ('ann');
+                """ + query);
+    }
+
+    @Test
+    void tableTypeIsComparedCaseSensitively() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY);
+                SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_type = 'base table'""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE entry SET event_id = (@n := @n + 1) WHERE EXISTS (SELECT 1 FROM event WHERE @n < 2)",
+                "SELECT @n := @n + 1 FROM event WHERE id IN (SELECT event_id FROM entry WHERE id = @n + 1)"
+            })
+    void semiJoinReadsAVariableBeforeItsFirstAssignment(String statement) throws Exception {
+        servers.assertSameResult(ENTRIES + "SET @n = 0; " + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "KEY ((CAST(details->>'$.name' AS CHAR(20)) COLLATE utf8mb4_bin))",
+                "name VARCHAR(20) COLLATE utf8mb4_bin AS (details->>'$.name'), KEY (name)"
+            })
+    void indexedJsonTextIsComparedWithAVariableInTheCollationOfItsIndex(String index) throws Exception {
+        servers.assertSameResult("CREATE TABLE customer (details JSON, " + index + "); " + """
+                INSERT INTO customer (details) VALUES ('{"name": "Ann"}'), ('{"name": "ann"}');
+                SET @name = 'ann';
+                SELECT COUNT(*) FROM customer WHERE details->>'$.name' = @name""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE event SET id = (@n := id + 100) WHERE @n = 0",
+                "UPDATE entry SET event_id = (@n := @n + 1) WHERE @n = 0 ORDER BY id",
+                "UPDATE entry SET event_id = (@n := @n + 20) WHERE @n = 0 AND event_id = 3",
+                "UPDATE entry SET event_id = (@n := @n + 20) WHERE @n = 0",
+                "UPDATE entry SET event_id = (@n := @n + 1) WHERE 0 = (@n := 0); SELECT SUM(event_id) FROM entry",
+                "SELECT COUNT(*) FROM event, (SELECT RAND()) sample WHERE @n = 1 AND EXP(id + 1000) > 0"
+            })
+    void conditionOnAVariableSelectsTheRowsThatMySqlSelects(String statement) throws Exception {
+        servers.assertSameResult(ENTRIES + "SET @n = 0; " + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COUNT(*) FROM customer WHERE details->>'$.name' IN (@name, 'x')",
+                "SELECT COUNT(*) FROM customer WHERE details->>'$.name' BETWEEN @name AND @name",
+                "SELECT COUNT(*) FROM customer WHERE details->>'$.name' <> @name",
+                "SELECT COUNT(*) FROM customer WHERE details->>'$.name' LIKE @name",
+                "DELETE FROM customer WHERE details->>'$.name' = @name",
+                "SELECT COUNT(*) FROM customer IGNORE INDEX (name) WHERE details->>'$.name' = @name",
+                "SELECT COUNT(*) FROM (SELECT details->>'$.name' AS label FROM customer) d WHERE label = @name"
+            })
+    void indexedColumnReplacesJsonTextOnlyWhereMySqlSubstitutesIt(String statement) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (details JSON, name VARCHAR(20) COLLATE utf8mb4_bin AS (details->>'$.name'), KEY (name));
+                INSERT INTO customer (details) VALUES ('{"name": "Ann"}'), ('{"name": "ann"}');
+                SET @name = 'ann';
+                """ + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COUNT(*) FROM customer WHERE login IN (SELECT name FROM customer UNION SELECT details->>'$.name' FROM customer)",
+                "SELECT COUNT(*) FROM customer WHERE login NOT IN (SELECT name FROM customer UNION SELECT 'bob')",
+                "SELECT COUNT(*) FROM customer WHERE 'Bob' IN (SELECT name FROM customer UNION SELECT login FROM customer)"
+            })
+    void stringIsComparedWithEachOperandOfAUnion(String statement) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20), login VARCHAR(20) COLLATE utf8mb4_bin, details JSON) CHARSET utf8mb4;
+                INSERT INTO customer VALUES ('BOB', 'bob', '{"name": "bob"}');
+                """ + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT name, GROUP_CONCAT(details->>'$.name') AS names FROM customer GROUP BY name HAVING names = name",
+                "SELECT details->>'$.name' AS label, MAX(name) AS maximum FROM customer GROUP BY label WITH ROLLUP HAVING label = maximum",
+                "SELECT MAX(name COLLATE utf8mb4_general_ci) = MAX(login) FROM customer",
+                "SELECT maximum = name FROM customer, (SELECT MAX(details->>'$.name') AS maximum FROM customer) d"
+            })
+    void groupedTextHasTheCoercibilityOfItsArgument(String statement) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20), login VARCHAR(20) COLLATE utf8mb4_bin, details JSON) CHARSET utf8mb4;
+                INSERT INTO customer VALUES ('BOB', 'bob', '{"name": "bob"}');
+                """ + statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT seat FROM item_view WHERE kind = 'valid'",
                 "SELECT COUNT(*) FROM item_view",
                 "SELECT free FROM (SELECT *, capacity - sold AS free FROM item) d WHERE capacity >= sold"

@@ -43,28 +43,12 @@ class SqlKnownIssuesTest {
                 "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
                 "UPDATE IGNORE entry SET event_id = (SELECT id FROM event) WHERE id = 1",
                 "CREATE TABLE seat (code VARCHAR(5)); INSERT INTO seat VALUES ('abc'); SET sql_mode = ''; ALTER TABLE seat MODIFY code VARCHAR(2)",
-                "CREATE TABLE seat (kind ENUM('', 'box')); INSERT IGNORE INTO seat VALUES ('x'); SELECT kind + 0 FROM seat",
+                "CREATE TABLE seat (kind ENUM('', 'box')); INSERT IGNORE INTO seat VALUES ('x')",
                 "CREATE TABLE seat (id INT PRIMARY KEY, a INT, b INT); INSERT INTO seat VALUES (1, 1, 1); UPDATE event JOIN seat USING (id) SET a = 5, b = a; SELECT b FROM seat"
             })
     @ExpectedFailure(issue = "listed_differences_from_mysql", message = "MySQL: .*, BlipDB: ")
     void statementsOfTheCompatibilityPageHaveTheResultOfMySql(String script) throws Exception {
         servers.assertSameResult(ENTRIES + script);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT COUNT(*) FROM customer WHERE name = (SELECT MAX(document->>'$.name') FROM booking)",
-                "SELECT FIRST_VALUE(document->>'$.name') OVER () = name FROM booking, customer"
-            })
-    @ExpectedFailure(issue = "json_text_aggregate_is_case_sensitive", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void aggregateOfJsonTextIsComparedInTheCollationOfTheColumn(String query) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE booking (document JSON);
-                INSERT INTO booking VALUES ('{"name": "Ann"}');
-                CREATE TABLE customer (name VARCHAR(9));
-                INSERT INTO customer VALUES ('ann');
-                """ + query);
     }
 
     @ParameterizedTest
@@ -102,14 +86,6 @@ class SqlKnownIssuesTest {
                     "CREATE TABLE seat (id INT PRIMARY KEY); BEGIN; INSERT INTO seat VALUES (1); " + statement);
             return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
         });
-    }
-
-    @Test
-    @ExpectedFailure(issue = "information_schema_ignores_case", message = "MySQL: \\[0], BlipDB: \\[1]")
-    void tableTypeIsComparedCaseSensitively() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT PRIMARY KEY);
-                SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_type = 'base table'""");
     }
 
     @ParameterizedTest
@@ -201,10 +177,10 @@ class SqlKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "UPDATE event SET id = (@n := id + 100) WHERE @n = 0",
-                "UPDATE entry SET event_id = (@n := @n + 1) WHERE @n = 0 ORDER BY id",
                 "SELECT DISTINCT id DIV 5, @n := 1 FROM event WHERE @n = 0",
-                "SELECT COUNT(*) FROM event, (SELECT RAND()) sample WHERE @n = 1 AND EXP(id + 1000) > 0"
+                "SELECT @n := @n + 1 FROM event WHERE @n < 2 GROUP BY id",
+                "SELECT @n := @n + 1, ROW_NUMBER() OVER () FROM event WHERE @n < 2",
+                "SELECT @n := @n + 1 FROM event WHERE EXISTS (SELECT 1 FROM event other WHERE other.id = event.id AND @n < 2)"
             })
     @ExpectedFailure(issue = "variable_condition_is_checked_for_each_row", message = "MySQL: (?!error).*, BlipDB: ")
     void conditionOnAVariableSelectsTheRowsThatMySqlSelects(String statement) throws Exception {
@@ -214,36 +190,16 @@ class SqlKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "UPDATE entry SET event_id = (@n := @n + 1) WHERE EXISTS (SELECT 1 FROM event WHERE @n < 2)",
-                "SELECT @n := @n + 1 FROM event WHERE id IN (SELECT event_id FROM entry WHERE id = @n + 1)"
+                "SELECT COUNT(*) FROM (SELECT details FROM customer) d WHERE details->>'$.name' = @name",
+                "SELECT COUNT(*) FROM customer WHERE name IN (SELECT 'ANN' UNION SELECT 'ann' ORDER BY 1)"
             })
-    @ExpectedFailure(issue = "variable_condition_is_checked_for_each_row", message = "MySQL: (?!error).*, BlipDB: ")
-    void semiJoinReadsAVariableBeforeItsFirstAssignment(String statement) throws Exception {
-        servers.assertSameResult(ENTRIES + "SET @n = 0; " + statement);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "KEY ((CAST(details->>'$.name' AS CHAR(20)) COLLATE utf8mb4_bin))",
-                "name VARCHAR(20) COLLATE utf8mb4_bin AS (details->>'$.name'), KEY (name)"
-            })
-    @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[2]")
-    void indexedJsonTextIsComparedWithAVariableInTheCollationOfItsIndex(String index) throws Exception {
-        servers.assertSameResult("CREATE TABLE customer (details JSON, " + index + "); " + """
+    @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[[02]]")
+    void nestedJsonTextIsComparedInTheCollationOfMySql(String statement) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (details JSON, name VARCHAR(20) COLLATE utf8mb4_bin AS (details->>'$.name'), KEY (name));
                 INSERT INTO customer (details) VALUES ('{"name": "Ann"}'), ('{"name": "ann"}');
                 SET @name = 'ann';
-                SELECT COUNT(*) FROM customer WHERE details->>'$.name' = @name""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void binaryCollatedColumnIsComparedWithEachOperandOfAUnion() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE customer (name VARCHAR(20), login VARCHAR(20) COLLATE utf8mb4_bin, details JSON);
-                INSERT INTO customer VALUES ('BOB', 'bob', '{"name": "bob"}');
-                SELECT COUNT(*) FROM customer
-                    WHERE login IN (SELECT name FROM customer UNION SELECT details->>'$.name' FROM customer)""");
+                """ + statement);
     }
 
     @ParameterizedTest

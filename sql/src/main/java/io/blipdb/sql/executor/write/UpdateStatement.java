@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -30,7 +31,11 @@ public record UpdateStatement(PlannedRows rows, List<Target> targets, boolean jo
         }
 
         public boolean assignsPrimaryKey() {
-            List<Integer> keyPositions = getTable().getPrimaryIndex().getColumnPositions();
+            return assignsKey(getTable().getPrimaryIndex());
+        }
+
+        public boolean assignsKey(Index index) {
+            List<Integer> keyPositions = index.getColumnPositions();
             return update.assignments().columns().stream()
                     .anyMatch(column -> keyPositions.contains(column.getPosition()));
         }

@@ -13,11 +13,14 @@ import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,8 @@ public final class PlanningState {
     private final BitSet explicitCollationSlots = new BitSet();
     private final BitSet aggregateOutputSlots = new BitSet();
     private final BitSet extremumOutputSlots = new BitSet();
+    private final Map<Integer, Collation> indexedCollationsBySlot = new HashMap<>();
+    private final BitSet groupFunctionOutputSlots = new BitSet();
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
     private final List<StoredRelation> storedRelations = new ArrayList<>();
     private @Nullable QueryBody clientBlock;
@@ -184,6 +189,16 @@ public final class PlanningState {
     /** Returns the mutable set of the slots of the select items that are a call of MIN or MAX. */
     public BitSet getExtremumOutputSlots() {
         return extremumOutputSlots;
+    }
+
+    /** Returns the mutable set of the slots of the select items that are an aggregate call without a window. */
+    public BitSet getGroupFunctionOutputSlots() {
+        return groupFunctionOutputSlots;
+    }
+
+    /** Returns the mutable map from the slot of a select item to the collation of an indexed column with its expression. */
+    public Map<Integer, Collation> getIndexedCollationsBySlot() {
+        return indexedCollationsBySlot;
     }
 
     /** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * UNION of any number of operands, or INTERSECT or EXCEPT of two. Each operand's row is converted to common columns.
@@ -38,8 +40,8 @@ public final class SetRelation implements Relation {
     private final PlanningState state;
     private final QueryBody.SetOperator operator;
     private final List<Relation> operands;
-    private final int distinctOperandCount;
     private final List<RelationColumn> columns;
+    private int distinctOperandCount;
 
     /** Creates an operation that removes the duplicates among the first {@code distinctOperandCount} operands. */
     public SetRelation(
@@ -113,6 +115,45 @@ public final class SetRelation implements Relation {
         if (operand.getColumns().size() != expectedCount) {
             throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
         }
+    }
+
+    public boolean isUnion() {
+        return operator == QueryBody.SetOperator.UNION;
+    }
+
+    /** Turns a UNION, and those nested in it, into UNION ALL. Call it before the row source is built. */
+    public void retainDuplicates() {
+        if (isUnion()) {
+            distinctOperandCount = 0;
+            Iterables.filter(operands, SetRelation.class).forEach(SetRelation::retainDuplicates);
+        }
+    }
+
+    /** Returns the operands of this UNION, with each nested UNION replaced by its operands. */
+    public List<Relation> listUnionOperands() {
+        return operands.stream()
+                .flatMap(operand -> operand instanceof SetRelation nested && nested.isUnion()
+                        ? nested.listUnionOperands().stream()
+                        : Stream.of(operand))
+                .toList();
+    }
+
+    /** Returns whether a string of {@code row} is compared with this UNION in another collation than with one of its operands. */
+    public boolean changesComparisonCollation(List<Expression> row) {
+        for (Relation operand : listUnionOperands()) {
+            for (int position = 0; position < Math.min(row.size(), columns.size()); position++) {
+                Expression value = row.get(position);
+                Expression own = operand.getColumns().get(position).toValue();
+                Expression common = columns.get(position).toValue();
+                if (value.type().isString()
+                        && own.type().isString()
+                        && Coercions.resolveResultCollation(List.of(value, own), Collation.DEFAULT)
+                                != Coercions.resolveResultCollation(List.of(value, common), Collation.DEFAULT)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     @Override

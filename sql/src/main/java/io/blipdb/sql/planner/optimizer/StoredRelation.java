@@ -68,6 +68,16 @@ public final class StoredRelation implements Relation {
         return new ResultColumn(column.name(), column.type(), column.nullable(), origin);
     }
 
+    /** Returns the key columns of the usable indexes, in the order of the table. */
+    public List<Column> listIndexedColumns() {
+        return usableIndexes.stream()
+                .flatMap(layout -> layout.getIndex().getColumnPositions().stream())
+                .distinct()
+                .sorted()
+                .map(table.getColumns()::get)
+                .toList();
+    }
+
     public Table getTable() {
         return table;
     }

@@ -49,6 +49,7 @@ class BlockScope implements Scope {
     private final IdentityHashMap<ExpressionNode, Conjunct.Operand> boundSubqueries = new IdentityHashMap<>();
     private final SubqueryBinder subqueries = new SubqueryBinder(this);
     private final ScaledFloatConstants floatConstants = new ScaledFloatConstants(this);
+    private final IndexedCollations indexedCollations = new IndexedCollations(this);
     private Namespace namespace = Namespace.EMPTY;
     private Clause clause = Clause.VALUES;
     private @Nullable View definingView;
@@ -76,6 +77,10 @@ class BlockScope implements Scope {
         return subqueries;
     }
 
+    final IndexedCollations getIndexedCollations() {
+        return indexedCollations;
+    }
+
     final ExpressionBinder createExpressionBinder() {
         return new ExpressionBinder(getState().getContext(), this, getLiteralCollation());
     }
@@ -90,12 +95,17 @@ class BlockScope implements Scope {
         assignedVariables = Suppliers.memoize(names::get);
     }
 
+    final boolean assignsVariables() {
+        return !assignedVariables.get().isEmpty();
+    }
+
     /** Returns whether {@code node} is a user variable that this block assigns, or that one of its tables may assign. */
     final boolean isChangingVariable(ExpressionNode node) {
         return node instanceof ExpressionNode.UserVariable(String name)
                 && (assignedVariables.get().contains(name)
-                        || namespace.tables().stream()
-                                .anyMatch(table -> (table.getDependencies() & Dependencies.VOLATILE) != 0));
+                        || (queries.hasBoundAssignment(name)
+                                && namespace.tables().stream()
+                                        .anyMatch(table -> (table.getDependencies() & Dependencies.VOLATILE) != 0)));
     }
 
     final boolean isInView() {
@@ -207,11 +217,18 @@ class BlockScope implements Scope {
 
     @Override
     public @Nullable Expression bindSpecial(ExpressionNode node) {
+        Expression indexedText = indexedCollations.bindIfRecorded(node);
+        if (indexedText != null) {
+            return indexedText;
+        }
         if (node instanceof ColumnReference reference) {
             return bindName(reference);
         }
         if (node instanceof ExpressionNode.UserVariable variable) {
             return bindVariable(variable);
+        }
+        if (node instanceof ExpressionNode.UserVariableAssignment assignment) {
+            queries.recordAssignment(assignment.name());
         }
         Expression floatConstant = floatConstants.bindIfCompared(node);
         if (floatConstant != null) {
@@ -268,12 +285,16 @@ class BlockScope implements Scope {
         throw createNameError(ErrorCode.BAD_FIELD_ERROR, reference);
     }
 
-    /** A variable that an enclosing block assigns correlates the subquery, like a column of that block. */
+    /** A variable that an enclosing block assigns correlates the subquery, like a column of that block, unless it is a semijoin of that block. */
     private @Nullable Expression bindVariable(ExpressionNode.UserVariable variable) {
         Expression special = null;
         for (BlockScope scope = environment.outerScope(); scope != null; scope = scope.environment.outerScope()) {
             if (scope.assignedVariables.get().contains(variable.name())) {
-                queries.markDependencies(scope, Dependencies.VOLATILE);
+                if (scope.equals(environment.outerScope()) && scope.subqueries.isBindingSemiJoin()) {
+                    scope.subqueries.requireMaterialization();
+                } else {
+                    queries.markDependencies(scope, Dependencies.VOLATILE);
+                }
                 special = scope.bindAssignedVariable(variable);
             }
         }

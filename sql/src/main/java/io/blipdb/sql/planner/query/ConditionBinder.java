@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.executor.subquery.UncorrelatedValue;
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.ImpliedCondition;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -97,7 +99,13 @@ final class ConditionBinder {
     }
 
     private Conjunct bindConjunct(ExpressionNode node) {
+        scope.getSubqueryBinder().recordConjunct(node);
         Conjunct.Operand condition = scope.bindOperand(node);
+        if (isConstantInitialization(node)) {
+            Expression value = new UncorrelatedValue(
+                    condition.expression(), scope.getState().allocateSlot());
+            return new Conjunct(value, Dependencies.NONE, Restriction.NONE, null, false);
+        }
         if ((condition.dependencies() & Dependencies.TABLES) == 0
                 && ExpressionNodes.containsMatch(node, scope::isChangingVariable)) {
             // Without this dependency, the condition would be evaluated once, before any assignment.
@@ -128,6 +136,22 @@ final class ConditionBinder {
                 restriction,
                 equality,
                 isEquivalent(node, restriction));
+    }
+
+    /** Returns whether {@code node} only assigns and compares constants, like {@code 0 = (@n := 0)}. MySQL evaluates it once. */
+    private static boolean isConstantInitialization(ExpressionNode node) {
+        return ExpressionNodes.containsMatch(node, ExpressionNode.UserVariableAssignment.class::isInstance)
+                && !ExpressionNodes.containsMatch(node, operand -> switch (operand) {
+                    case ExpressionNode.UserVariableAssignment _,
+                            ExpressionNode.Literal _,
+                            ExpressionNode.Parameter _,
+                            ExpressionNode.Unary _,
+                            ExpressionNode.Arithmetic _,
+                            ExpressionNode.Logical _,
+                            ExpressionNode.IsNull _,
+                            ExpressionNode.Comparison _ -> false;
+                    default -> true;
+                });
     }
 
     /** Returns whether {@code node} tests one plain column, and {@code restriction} has lost no part of that test. */

@@ -73,6 +73,7 @@ final class FromBinder {
     void addWhere(@Nullable ExpressionNode where) {
         if (where != null) {
             scope.setClause(Clause.WHERE);
+            scope.getIndexedCollations().recordOperands(where);
             conditions.addConjuncts(where, joins.conjuncts());
         }
         conditions.offerConditions(joins);
@@ -136,6 +137,9 @@ final class FromBinder {
         if (join.condition() != null) {
             scope.setNamespace(namespace);
             scope.setClause(Clause.ON);
+            if (!isRightJoin && join.type() != TableReference.JoinType.LEFT) {
+                scope.getIndexedCollations().recordOperands(join.condition());
+            }
             conditions.addConjuncts(join.condition(), inner.group.conjuncts());
         } else if (join.natural() || !join.usingColumns().isEmpty()) {
             namespace = new Namespace(namespace.tables(), mergeCommonColumns(join, outer.namespace, inner));

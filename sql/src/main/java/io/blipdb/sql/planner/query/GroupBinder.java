@@ -38,6 +38,7 @@ final class GroupBinder {
     private final Map<TableColumn, Integer> keyIndexesByColumn = new HashMap<>();
     private final List<AggregateCall> calls = new ArrayList<>();
     private final List<Grouping.Result> results = new ArrayList<>();
+    private final List<RowValue> resultValues = new ArrayList<>();
     private SortedAggregation.@Nullable Rollup rollup;
     private int expressionNumber;
     private boolean isInAggregate;
@@ -170,7 +171,8 @@ final class GroupBinder {
 
     private Expression bindRollupKey(SortedAggregation.Rollup slots, int keyIndex) {
         return scope.markComputed(
-                new RowValue(slots.keySlots()[keyIndex], keys.get(keyIndex).type(), true));
+                new RowValue(slots.keySlots()[keyIndex], keys.get(keyIndex).type(), true)
+                        .inheritCoercibility(List.of(keys.get(keyIndex))));
     }
 
     private Expression bindGroupingFunction(List<ExpressionNode> arguments) {
@@ -238,16 +240,16 @@ final class GroupBinder {
             index = calls.size();
             calls.add(call);
             boolean isRowCount = call.name().equalsIgnoreCase("COUNT") && (arguments.isEmpty() || countsEveryRow(call));
+            RowValue value = scope.getState().allocateValue(aggregate.type(), aggregate.nullable());
+            resultValues.add(value.inheritCoercibility(arguments));
             results.add(new Grouping.Result(
                     aggregate,
-                    scope.getState().allocateSlot(),
+                    value.index(),
                     extremeOrder,
                     isRowCount,
                     call.distinct() && !listsRows(call) ? arguments : List.of()));
         }
-        Grouping.Result result = results.get(index);
-        return scope.markComputed(new RowValue(
-                result.slot(), result.aggregate().type(), result.aggregate().nullable()));
+        return scope.markComputed(resultValues.get(index));
     }
 
     /**

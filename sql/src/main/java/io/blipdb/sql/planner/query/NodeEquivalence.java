@@ -11,7 +11,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether two expressions of a query block are the same, however they spell and qualify their columns. */
-record NodeEquivalence(BlockScope scope) {
+record NodeEquivalence(BlockScope scope, boolean ignoresIntroducers) {
+    NodeEquivalence(BlockScope scope) {
+        this(scope, false);
+    }
+
     /** Returns the index of the first of {@code candidates} that is equivalent to {@code node}, or -1. */
     int findIndex(List<? extends ExpressionNode> candidates, ExpressionNode node) {
         return Iterables.indexOf(candidates, candidate -> areEquivalent(candidate, node));
@@ -26,6 +30,12 @@ record NodeEquivalence(BlockScope scope) {
             }
             List<TableColumn> columns = scope.findMatches(first);
             return columns.isEmpty() ? first.equals(second) : columns.equals(scope.findMatches(second));
+        }
+        if (ignoresIntroducers && left instanceof ExpressionNode.IntroducedLiteral introduced) {
+            return areEquivalent(introduced.literal(), right);
+        }
+        if (ignoresIntroducers && right instanceof ExpressionNode.IntroducedLiteral introduced) {
+            return areEquivalent(left, introduced.literal());
         }
         if (left instanceof List<?> first && right instanceof List<?> second) {
             return first.size() == second.size()

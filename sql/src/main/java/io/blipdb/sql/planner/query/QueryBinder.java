@@ -41,6 +41,7 @@ public final class QueryBinder {
 
     private final PlanningState state;
     private final List<BlockScope> activeScopes = new ArrayList<>();
+    private final Set<String> assignedVariableNames = new HashSet<>();
 
     /** The indexes of the active scopes whose rows the current {@link #trackCorrelation} has read. */
     private BitSet rowScopeIndexes = new BitSet();
@@ -205,6 +206,15 @@ public final class QueryBinder {
         rowScopeIndexes.or(enclosingRowIndexes);
         stateScopeIndexes.or(enclosingStateIndexes);
         return new Correlated<>(value, rowIndex < 0 || readsState ? null : activeScopes.get(rowIndex));
+    }
+
+    void recordAssignment(String variableName) {
+        assignedVariableNames.add(variableName);
+    }
+
+    /** Returns whether an expression that was bound so far, in any block, assigns {@code variableName}. */
+    boolean hasBoundAssignment(String variableName) {
+        return assignedVariableNames.contains(variableName);
     }
 
     void markVolatile() {

@@ -8,12 +8,15 @@ import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.RowLimit;
+import io.blipdb.sql.executor.operator.Sort;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -36,6 +39,7 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.planner.optimizer.UpdatableView;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -251,6 +255,24 @@ public final class RowSourcePlanner {
                                                 target -> target.getRelation().equals(relation)))
                                 .map(StoredRelation::getTable)
                                 .noneMatch(isChanged));
+    }
+
+    /** Returns whether the statement assigns a user variable between its rows. */
+    public boolean assignsVariables() {
+        return scope.assignsVariables();
+    }
+
+    /** Returns whether the planned condition restricts the first column of {@code index} of the base table {@code target}. */
+    public boolean restrictsIndex(SourceTable target, Index index) {
+        return SafeUpdateCheck.restrictsKey(from.getJoins().conjuncts(), target, List.of(index));
+    }
+
+    /** Makes the planned {@code rows} of a single table read all their input before they produce the first row. */
+    public PlannedRows materializeRows(PlannedRows rows) {
+        BitSet slots = new BitSet();
+        Iterables.getOnlyElement(from.getTables()).getRelation().collectSlots(slots);
+        // A sort is stable, so without keys it only buffers, and spills if necessary.
+        return new PlannedRows(new Sort(rows.source(), List.of(), FrameSlots.of(slots), null), rows.frameSize());
     }
 
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowConsumer;
@@ -22,7 +23,12 @@ record SafeUpdateCheck(RowSource input) implements RowSource {
      * Returns whether one of {@code conjuncts} restricts the first column of an index of the base table {@code target}.
      */
     static boolean restrictsKey(List<Conjunct> conjuncts, SourceTable target) {
-        List<Integer> keySlots = requireNonNull(target.getTable()).getIndexes().stream()
+        return restrictsKey(conjuncts, target, requireNonNull(target.getTable()).getIndexes());
+    }
+
+    /** Like {@link #restrictsKey(List, SourceTable)}, for one of {@code indexes}. */
+    static boolean restrictsKey(List<Conjunct> conjuncts, SourceTable target, List<Index> indexes) {
+        List<Integer> keySlots = indexes.stream()
                 .map(index -> target.getOffset() + index.parts().getFirst().columnPosition())
                 .toList();
         return conjuncts.stream()

@@ -135,11 +135,18 @@ final class SelectList {
             scope.getState().getUnroundedSlots().set(slot);
         }
         if (expression.coercibility() == Coercibility.EXPLICIT
+                && !(nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall)
                 && expression.type().isString()) {
             scope.getState().getExplicitCollationSlots().set(slot);
         }
+        if (expression.coercibility().yieldsToColumn() && (bound.dependencies() & Dependencies.COMPUTED) == 0) {
+            scope.getIndexedCollations().recordOutput(nodes.get(outputs.size()), bound, slot);
+        }
         if (ExpressionNodes.combinesRows(nodes.get(outputs.size()))) {
             scope.getState().addAggregateOutput(slot);
+        }
+        if (nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall) {
+            scope.getState().getGroupFunctionOutputSlots().set(slot);
         }
         if (nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall call
                 && (call.name().equalsIgnoreCase("MIN") || call.name().equalsIgnoreCase("MAX"))) {

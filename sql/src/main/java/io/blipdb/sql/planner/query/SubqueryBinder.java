@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
@@ -10,6 +11,7 @@ import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.expression.operator.RowInLists;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
@@ -17,10 +19,12 @@ import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.MaterializedRelation;
 import io.blipdb.sql.planner.optimizer.Relation;
+import io.blipdb.sql.planner.optimizer.SetRelation;
 import io.blipdb.sql.planner.optimizer.SubqueryPlanner;
 import io.blipdb.sql.type.SqlType;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /** Binds the subqueries in the expressions of one query block. */
 final class SubqueryBinder {
@@ -29,6 +33,10 @@ final class SubqueryBinder {
 
     private final BlockScope scope;
     private final IdentityHashMap<Query, SubqueryPlanner> planners = new IdentityHashMap<>();
+    private final Set<Query> semiJoins = Sets.newIdentityHashSet();
+    private final IdentityHashMap<Query, SetRelation> unions = new IdentityHashMap<>();
+    private boolean isBindingSemiJoin;
+    private boolean requiresMaterialization;
 
     SubqueryBinder(BlockScope scope) {
         this.scope = scope;
@@ -77,6 +85,34 @@ final class SubqueryBinder {
         };
     }
 
+    /** Records the subquery of the conjunct {@code node} if MySQL converts it to a semijoin. */
+    void recordConjunct(ExpressionNode node) {
+        Query query = switch (node) {
+            case ExpressionNode.Exists exists -> exists.query();
+            case ExpressionNode.InSubquery in when !in.negated() -> in.query();
+            default -> null;
+        };
+        if (query != null
+                && query.body() instanceof QueryBody.Select select
+                && !select.from().isEmpty()
+                && select.groupBy().isEmpty()
+                && select.having() == null
+                && select.items().stream()
+                        .noneMatch(item -> item instanceof SelectItem.SingleColumn column
+                                && ExpressionNodes.containsMatch(column.expression(), ExpressionNodes::combinesRows))) {
+            semiJoins.add(query);
+        }
+    }
+
+    boolean isBindingSemiJoin() {
+        return isBindingSemiJoin;
+    }
+
+    /** Declares that the current semijoin reads a variable that this block assigns. If uncorrelated, it runs only once. */
+    void requireMaterialization() {
+        requiresMaterialization = true;
+    }
+
     /** Returns the planner of the already bound {@code query}. */
     SubqueryPlanner getPlanner(Query query) {
         return requireNonNull(planners.get(query));
@@ -113,8 +149,30 @@ final class SubqueryBinder {
             scope.getState().disableRounding(query);
         }
         SubqueryPlanner planner = bindQuery(query, true);
+        retainUnionDuplicates(query);
         deriveComparedType(operand, planner);
-        return planner.planMembership(operands.value(), (operands.dependencies() & Dependencies.VOLATILE) != 0);
+        boolean isOperandVolatile = (operands.dependencies() & Dependencies.VOLATILE) != 0;
+        SetRelation union = unions.get(query);
+        if (union != null
+                && !isOperandVolatile
+                && !union.dependsOnRowOrder()
+                && union.changesComparisonCollation(operands.value())) {
+            // MySQL compares with each operand of a UNION, in the collation of that pair.
+            return Logic.createOr(union.listUnionOperands().stream()
+                    .map(branch -> new SubqueryPlanner(scope.getState(), branch, planner.isCorrelated())
+                            .planMembership(operands.value(), false))
+                    .toList());
+        }
+        return planner.planMembership(operands.value(), isOperandVolatile);
+    }
+
+    /** A comparison in another collation can distinguish strings that are duplicates to the UNION {@code query}. */
+    private void retainUnionDuplicates(Query query) {
+        SetRelation union = unions.get(query);
+        if (union != null
+                && union.getValues().stream().anyMatch(value -> value.type().isString())) {
+            union.retainDuplicates();
+        }
     }
 
     private void deriveComparedType(ExpressionNode operand, SubqueryPlanner planner) {
@@ -142,13 +200,21 @@ final class SubqueryBinder {
     /** {@code isMembershipTest} if the planner may evaluate an uncorrelated {@code query} by several plans. */
     private SubqueryPlanner bindQuery(Query query, boolean isMembershipTest) {
         int precedingBlockCount = scope.getState().getBlockCount();
+        isBindingSemiJoin = semiJoins.contains(query);
+        requiresMaterialization = false;
         BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> scope.getQueryBinder()
                 .bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY));
+        isBindingSemiJoin = false;
+        if (bound.value() instanceof SetRelation union && union.isUnion()) {
+            unions.put(query, union);
+        }
         boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
         if (isCorrelated && bound.value().dependsOnRowOrder()) {
             scope.getState().requireFixedOrder(precedingBlockCount);
         }
-        Relation relation = isMembershipTest && !isCorrelated && bound.value().dependsOnRowOrder()
+        Relation relation = isMembershipTest
+                        && !isCorrelated
+                        && (requiresMaterialization || bound.value().dependsOnRowOrder())
                 ? new MaterializedRelation(scope.getState(), bound.value())
                 : bound.value();
         SubqueryPlanner planner = new SubqueryPlanner(scope.getState(), relation, isCorrelated);

@@ -19,6 +19,7 @@ import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.executor.operator.HashLookup;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.Query;
@@ -258,7 +259,7 @@ final class TableBinder {
                 .toList();
     }
 
-    private static Relation renameColumns(Relation query, List<String> declaredNames) {
+    private Relation renameColumns(Relation query, List<String> declaredNames) {
         List<String> names = declaredNames.isEmpty() ? getColumnNames(query) : declaredNames;
         if (names.size() != query.getColumns().size()) {
             throw new SqlException(ErrorCode.VIEW_WRONG_LIST);
@@ -275,7 +276,10 @@ final class TableBinder {
             columns.add(new RelationColumn(
                     new ResultColumn(name, description.type(), description.nullable(), description.origin()),
                     source.slot(),
-                    source.coercibility()));
+                    // MySQL stores the result of an aggregate in an ordinary column.
+                    state.getGroupFunctionOutputSlots().get(source.slot())
+                            ? Coercibility.IMPLICIT
+                            : source.coercibility()));
         }
         return new DerivedRelation(query, columns);
     }

@@ -86,10 +86,15 @@ final class WindowBinder {
         }
         WindowFrame frame = new WindowFrameBinder(scope, window.orderKeys()).bindFrame(specification.frame());
         TypedFunction typed = bindFunction(Ascii.toUpperCase(name), call.function(), frame);
+        List<Expression> arguments = typed.type.isString()
+                ? ExpressionNodes.getChildren(call.function()).stream()
+                        .map(scope::bindExpression)
+                        .toList()
+                : List.of();
         scope.setClause(enclosingClause);
         RowValue result = scope.getState().allocateValue(typed.type, typed.nullable);
         window.functions().put(result.index(), typed.function);
-        return scope.markComputed(result);
+        return scope.markComputed(result.inheritCoercibility(arguments));
     }
 
     private static boolean treatsPeersAlike(

@@ -6,6 +6,7 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.write.Assignments;
 import io.blipdb.sql.executor.write.AutoIncrementColumn;
 import io.blipdb.sql.executor.write.DeltaUpdateStatement;
@@ -50,14 +51,31 @@ final class UpdatePlanner {
         assignmentsByTable.forEach(
                 (source, assignments) -> targets.add(planTarget(source, assignments, binder, context)));
         targets.stream().filter(Target::assignsPrimaryKey).forEach(target -> requireOnlyTargetOfTable(target, targets));
-        UpdateStatement statement = new UpdateStatement(
-                planner.plan(update.where(), update.orderBy(), update.limit()),
-                List.copyOf(targets),
-                joined,
-                update.ignore());
+        PlannedRows rows = planner.plan(update.where(), update.orderBy(), update.limit());
+        if (!joined
+                && update.where() != null
+                && planner.assignsVariables()
+                && selectsRowsFirst(update, targets.getFirst(), planner)) {
+            rows = planner.materializeRows(rows);
+        }
+        UpdateStatement statement = new UpdateStatement(rows, List.copyOf(targets), joined, update.ignore());
         return joined || planner.getTables().getFirst().getView() != null
                 ? statement
                 : addDeltaForm(statement, update, context);
+    }
+
+    /**
+     * Returns whether MySQL selects all rows of a single-table {@code update} before it evaluates an assignment, which a user
+     * variable can observe. It does so for ORDER BY, and if the statement changes the index that it reads.
+     */
+    private static boolean selectsRowsFirst(Update update, Target target, RowSourcePlanner planner) {
+        return !update.orderBy().isEmpty()
+                || target.assignsPrimaryKey()
+                || target.getTable().getIndexes().stream()
+                        .filter(index ->
+                                planner.restrictsIndex(planner.getTables().getFirst(), index))
+                        .limit(1)
+                        .anyMatch(target::assignsKey);
     }
 
     /** Rows are found again by primary key, so another alias would miss those whose key {@code target} changes. */

@@ -100,7 +100,11 @@ final class StringAssignment {
         if (number < (assigned.source().isString() ? 0 : 1)
                 || number > target.members().size()) {
             assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
-            return "";
+            number = 0;
+        }
+        if (number == 0 && target.members().contains("")) {
+            // Values are held as text, so MySQL's error value 0 would become that member.
+            throw SqlException.unsupported("an invalid value in an ENUM that has the empty string as a member");
         }
         return Members.fromNumber(target, number);
     }

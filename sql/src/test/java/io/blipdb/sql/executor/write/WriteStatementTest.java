@@ -28,6 +28,18 @@ class WriteStatementTest {
         connection.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, a INT, doubled INT AS (2 * a))");
     }
 
+    @Test
+    void invalidEnumValueDoesNotBecomeTheEmptyMember() {
+        connection.execute("CREATE TABLE seat (kind ENUM('', 'box'))");
+
+        assertThat(connection.getErrorNumber("INSERT INTO seat VALUES ('x')")).isEqualTo(1265);
+        assertThat(connection.getErrorNumber("INSERT IGNORE INTO seat VALUES ('x')"))
+                .isEqualTo(1235);
+        connection.execute("INSERT INTO seat VALUES ('')");
+        assertThat(connection.queryRow("SELECT COUNT(*) FROM seat WHERE kind = 1"))
+                .isEqualTo("1");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             TRUE                                                                | 2 | 4
