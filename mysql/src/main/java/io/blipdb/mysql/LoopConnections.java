@@ -70,6 +70,7 @@ final class LoopConnections {
     void addConnection(Connection connection) {
         connections.add(connection);
         resources.connectionCount().incrementAndGet();
+        resources.engine().registerSession(connection.getOutput().getSession());
     }
 
     void removeConnection(Connection connection) {

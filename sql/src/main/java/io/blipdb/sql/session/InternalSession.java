@@ -37,6 +37,7 @@ final class InternalSession implements ApplierSession, Client {
         this.eventLoop = eventLoop;
         session = engine.openSession(this, engine.getSessions().allocateId());
         session.setAccountIdentity(account, 0);
+        engine.registerSession(session);
     }
 
     @Override

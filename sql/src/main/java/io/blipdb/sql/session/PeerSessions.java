@@ -26,9 +26,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Extends KILL and the uniqueness of connection ids to the other nodes of the view. Thread-safe. */
 final class PeerSessions implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerSessions.class);
     private static final int LOCAL_ID = -1;
     private static final long RESEND_INTERVAL_MILLIS = 100;
     private static final long RESERVATION_INTERVAL_MILLIS = 1000;
@@ -129,6 +132,19 @@ final class PeerSessions implements AutoCloseable {
     }
 
     /**
+     * Reports a session that throws, as one does whose event loop has shut down, as not found. The exception would stop the
+     * node in the handler of a peer's message, and cancel the resend task on the timer.
+     */
+    private CompletableFuture<Optional<KillOutcome>> tryKillLocalSession(KillRequest request) {
+        try {
+            return killLocalSession(request);
+        } catch (RuntimeException failure) {
+            LOG.warn("KILL of connection {} failed", request.connectionId(), failure);
+            return CompletableFuture.completedFuture(Optional.of(KillOutcome.NOT_FOUND));
+        }
+    }
+
+    /**
      * Executes the KILL of {@code message}, unless {@code outcomes} shows that it is under way or has found its session.
      *
      * @param answerHandler receives null while the outcome is pending
@@ -138,7 +154,7 @@ final class PeerSessions implements AutoCloseable {
             ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> outcomes,
             Consumer<@Nullable KillOutcome> answerHandler) {
         CompletableFuture<Optional<KillOutcome>> answer =
-                outcomes.computeIfAbsent(message.requestId(), _ -> killLocalSession(requireNonNull(message.request())));
+                outcomes.computeIfAbsent(message.requestId(), _ -> tryKillLocalSession(requireNonNull(message.request())));
         if (!answer.isDone()) {
             answerHandler.accept(null);
         }

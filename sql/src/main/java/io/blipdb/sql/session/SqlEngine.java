@@ -105,7 +105,7 @@ public final class SqlEngine implements AutoCloseable {
                 SystemVariable.LONG_QUERY_TIME, options.slowQueryThreshold().toMillis() / 1000.0);
     }
 
-    /** Creates a session that is not logged in. Call it on the event loop of {@code client}. */
+    /** Creates a session that is neither logged in nor registered. Call it on the event loop of {@code client}. */
     public Session openSession(Client client) {
         getCounter(StatusCounter.CONNECTIONS).increment();
         return openSession(client, sessions.allocateId());
@@ -115,9 +115,12 @@ public final class SqlEngine implements AutoCloseable {
      * Creates the session of a connection that got {@code id} from any node. {@link SessionMigration#importSettings} follows.
      */
     public Session openSession(Client client, long id) {
-        Session session = new Session(id, this, client);
+        return new Session(id, this, client);
+    }
+
+    /** Publishes {@code session} to KILL and the process list, whose threads call its client from then on. */
+    public void registerSession(Session session) {
         sessions.register(session);
-        return session;
     }
 
     /** Lets this node take its turn at following an external source. Close the result before the engine. */

@@ -2,15 +2,18 @@ package io.blipdb.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.session.PeerSessions.Message;
 import io.blipdb.sql.session.SessionRegistry.KillOutcome;
 import io.blipdb.sql.session.SessionRegistry.KillRequest;
+import io.blipdb.sql.testing.TestDatabase;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -46,6 +49,25 @@ class PeerSessionsTest {
         messenger.receiveMessage(1, new Message(5, REQUEST, null, List.of()));
 
         assertThat(messenger.sentMessages).containsExactly(new Message(5, null, null, List.of()));
+    }
+
+    @Test
+    void exceptionOfASessionDoesNotLeaveTheMessageHandler() {
+        try (var database = new TestDatabase()) {
+            Client delegate = database.connect().callSession(Session::getClient);
+            Client client = Reflection.newProxy(Client.class, (_, method, arguments) -> {
+                if (method.getName().equals("disconnect")) {
+                    throw new RejectedExecutionException("the event loop has shut down");
+                }
+                return method.invoke(delegate, arguments);
+            });
+            sessions.register(database.getEngine().openSession(client, CONNECTION_ID));
+
+            messenger.receiveMessage(
+                    1, new Message(5, new KillRequest(CONNECTION_ID, false, "root", true), null, List.of()));
+
+            assertThat(messenger.sentMessages).containsExactly(new Message(5, null, KillOutcome.NOT_FOUND, List.of()));
+        }
     }
 
     private void receiveAnswer(int senderId, long requestId, @Nullable KillOutcome outcome) {

@@ -68,6 +68,7 @@ class SessionMoveTest {
     void repeatedLoginIsRegisteredOnceTheOtherAttemptCloses() {
         Session repeated =
                 connection.callSession(first -> database.getEngine().openSession(first.getClient(), first.getId()));
+        database.getEngine().registerSession(repeated);
         String query = "SELECT COUNT(*) FROM information_schema.processlist WHERE id = " + repeated.getId();
 
         connection.runSession(Session::close);

@@ -51,6 +51,7 @@ final class RecordingClient implements Client {
 
     RecordingClient(SqlEngine engine) {
         session = engine.openSession(this);
+        engine.registerSession(session);
     }
 
     CompletableFuture<Login.Result> logIn(Login login) {

@@ -96,6 +96,7 @@ final class SqlCluster implements AutoCloseable {
                 sessionFactory,
                 new SimulatedEventLoop(
                         scheduler, cluster.getNode(nodeId).getProcess().getClientThread()));
+        engines.get(nodeId).registerSession(connection.getSession());
         connections.add(connection);
         return connection;
     }

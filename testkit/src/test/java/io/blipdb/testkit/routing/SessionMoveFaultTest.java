@@ -4,6 +4,7 @@ import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.blipdb.sql.session.RegistrationKiller;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -380,6 +381,25 @@ class SessionMoveFaultTest {
         router.executeRequest(operator, "COMMIT");
 
         assertThat(router.awaitResponse(update).errorNumber()).as("the update").isEqualTo(expectedError);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void killOfASessionThatHasJustBeenRegisteredSucceeds(boolean isMove) throws ReflectiveOperationException {
+        int clientNodeId = findClientNodeId();
+        var killer = new RegistrationKiller();
+        for (int nodeId = 0; nodeId < MEMBER_COUNT; nodeId++) {
+            killer.observeEngine(cluster.getProcess(nodeId).getEngine());
+        }
+
+        if (isMove) {
+            router.pauseNode(clientNodeId, BLIP_DURATION);
+        } else {
+            router.startLogin();
+        }
+        cluster.waitUntil(killer.getOutcome()::isDone, () -> "a node has registered the session");
+
+        assertThat(killer.getOutcome()).as("the outcome of KILL").isCompletedWithValue("KILLED");
     }
 
     private SimulatedClient openClientOnAnotherNode(int nodeId) {
