@@ -15,6 +15,7 @@ import io.blipdb.router.protocol.FrameListener;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.Ping;
 import io.blipdb.router.protocol.Resumption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -51,6 +52,7 @@ final class ChannelEndpoint implements FrameListener {
     private final ChannelService channels;
     private final BarrierProbe barrierProbe;
     private final IntObjectHashMap<StreamTransport> streams = new IntObjectHashMap<>();
+    private final ChannelAcknowledgements acknowledgements = new ChannelAcknowledgements();
     private final Future<?> ticks;
 
     /** Present once the channel is open. */
@@ -100,6 +102,10 @@ final class ChannelEndpoint implements FrameListener {
         return loop;
     }
 
+    ChannelAcknowledgements getAcknowledgements() {
+        return acknowledgements;
+    }
+
     SettingsSigner getSigner() {
         return requireNonNull(signer);
     }
@@ -135,7 +141,7 @@ final class ChannelEndpoint implements FrameListener {
         silenceMillis = 0;
         inputCount += type == FrameType.INPUT ? 1 : 0;
         switch (type) {
-            case PING -> sink.sendFrame(FrameType.PONG, 0, barrierProbe.createHeartbeat(loop.isDraining())::writeTo);
+            case PING -> answerPing(Ping.readFrom(body));
             case FENCE -> orderFence(FenceRequest.readFrom(body));
             case OPEN -> startLogin(streamId, Fields.readAddress(body), ByteBufUtil.getBytes(body));
             case RESUME -> resumeSession(streamId, Resumption.readFrom(body));
@@ -158,6 +164,11 @@ final class ChannelEndpoint implements FrameListener {
         ticks.cancel(false);
         loop.getChannels().remove(this);
         listStreams().forEach(StreamTransport::onAbandoned);
+    }
+
+    private void answerPing(Ping ping) {
+        sink.sendFrame(FrameType.PONG, 0, barrierProbe.createHeartbeat(loop.isDraining())::writeTo);
+        acknowledgements.recordPing(ping);
     }
 
     /** {@code signedTicket} is empty unless another node has greeted the client. */
@@ -224,6 +235,7 @@ final class ChannelEndpoint implements FrameListener {
                     > loop.getResources().engine().getEvictionTimeout().toMillis()) {
                 Set<Long> blockingLockIds = loop.getResources().engine().listBlockingLockIds();
                 listStreams().forEach(stream -> stream.releaseLocks(blockingLockIds));
+                listStreams().forEach(StreamTransport::expireDepartureChecks);
             }
             activity = new RouterActivity(
                     ChannelHandshake.parseRouterName(router.subject()),

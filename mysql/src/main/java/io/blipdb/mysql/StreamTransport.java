@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class StreamTransport implements Transport {
     /** Every node holds the latest outcome of every stream in memory. */
     private static final int MAX_OUTCOME_BYTES = 4096;
 
+    /** How long KILL QUERY waits for the end of its target's request. */
+    private static final long KILLED_REQUEST_TIMEOUT_SECONDS = 1;
+
     private final ChannelEndpoint endpoint;
     private final int id;
     private final InetSocketAddress address;
@@ -44,6 +48,7 @@ final class StreamTransport implements Transport {
     private final Connection connection;
     private final Session session;
     private final SessionExporter exporter;
+    private final DepartureChecks departureChecks = new DepartureChecks();
 
     /** A copy of the session's reference, so that the prefetch need not wait for the session. */
     private Object[] frequentObjects = {};
@@ -72,7 +77,7 @@ final class StreamTransport implements Transport {
         connection = new Connection(this, endpoint.getLoop(), connectionId);
         session = connection.getOutput().getSession();
         session.getMigration().allowMoves();
-        session.getMigration().setStream(endpoint.getId(), id, () -> isEnded ? isMoving : endpoint.isFenced(id));
+        session.getMigration().setStream(endpoint.getId(), id, this::checkDeparture);
         exporter = new SessionExporter(connection, endpoint.getSigner(), address);
     }
 
@@ -95,6 +100,7 @@ final class StreamTransport implements Transport {
 
     void resumeSession(ResumedSession resumed) {
         session.getMigration().setResuming(true);
+        session.getMigration().setArrivalRequestIndex(resumed.resumption().requestIndex());
         endpoint.getLoop().addConnection(connection);
         SessionResumer started = new SessionResumer(connection, resumed, result -> finishResumption(resumed, result));
         resumer = started;
@@ -147,6 +153,11 @@ final class StreamTransport implements Transport {
             session.getMigration().abortTransaction();
             abandon();
         }
+    }
+
+    /** Ends the wait for acknowledgements, because the router is gone. */
+    void expireDepartureChecks() {
+        departureChecks.completeChecks(Integer.MAX_VALUE, endpoint.isFenced(id));
     }
 
     @Override
@@ -231,6 +242,9 @@ final class StreamTransport implements Transport {
                         body.writeBytes(rest);
                     }));
         }
+        if (!departureChecks.isEmpty()) {
+            requestAcknowledgement(responseCount);
+        }
     }
 
     @Override
@@ -291,10 +305,43 @@ final class StreamTransport implements Transport {
         endStreamWith(FrameType.CLOSE);
     }
 
+    /** Completes with false once the router cannot repeat the current or latest request, or with true if it leaves first. */
+    private CompletableFuture<Boolean> checkDeparture() {
+        if (isEnded) {
+            return CompletableFuture.completedFuture(isMoving);
+        }
+        int responseNumber = connection.isIdle() ? responseCount : responseCount + 1;
+        CompletableFuture<Boolean> check = departureChecks.addCheck(responseNumber);
+        if (connection.isIdle() || pin != null || hasSentOutput || !exporter.isResumable()) {
+            requestAcknowledgement(responseNumber);
+        } else {
+            getEventLoop()
+                    .schedule(
+                            () -> pinUnfinishedRequest(responseNumber),
+                            KILLED_REQUEST_TIMEOUT_SECONDS,
+                            TimeUnit.SECONDS);
+        }
+        return check;
+    }
+
+    /** A request can outlast KILL QUERY for any time, for example in the statement after an interrupted SLEEP. */
+    private void pinUnfinishedRequest(int responseNumber) {
+        if (responseCount < responseNumber) {
+            var _ = pinSession();
+            requestAcknowledgement(responseNumber);
+        }
+    }
+
+    /** A router that had left the stream would have sent ABANDON before its acknowledgement. */
+    private void requestAcknowledgement(int responseNumber) {
+        endpoint.getAcknowledgements().addCallback(() -> departureChecks.completeChecks(responseNumber, false));
+    }
+
     private void receiveInput(ByteBuf body) {
         if (resumer == null) {
             Prefetcher.loadObjects(frequentObjects);
             wasMovable = false;
+            departureChecks.completeChecks(responseCount, false);
             connection.receiveFrame(body);
             checkArgument(
                     connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
@@ -371,6 +418,7 @@ final class StreamTransport implements Transport {
             pin.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
         }
         getEventLoop().execute(this::closeConnection);
+        departureChecks.completeChecks(Integer.MAX_VALUE, isMoving);
     }
 
     private boolean mayContinueElsewhere() {

@@ -1,15 +1,13 @@
 package io.blipdb.router.core;
 
 import io.blipdb.router.protocol.Heartbeat;
+import io.blipdb.router.protocol.Ping;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /** What pings have shown about one channel. They pass through the same queues as requests, and through a barrier. */
 final class ChannelHealth {
-    /** Bounds what is queued for a silent node. Only the oldest unanswered ping matters. */
-    private static final int MAX_PENDING_PING_COUNT = 8;
-
     /** The weight of each new sample in the latency, which therefore follows the last half second or so. */
     private static final double SMOOTHING_FACTOR = 1.0 / 32;
 
@@ -24,7 +22,11 @@ final class ChannelHealth {
 
     /** Returns whether a ping should be sent, and records it if so. */
     boolean tryStartPing(long nowNanos) {
-        return pendingPingNanos.size() < MAX_PENDING_PING_COUNT && pendingPingNanos.add(nowNanos);
+        return pendingPingNanos.size() < Ping.MAX_PENDING_COUNT && pendingPingNanos.add(nowNanos);
+    }
+
+    int getPendingPingCount() {
+        return pendingPingNanos.size();
     }
 
     void recordHeartbeat(Heartbeat newHeartbeat, long nowNanos) {

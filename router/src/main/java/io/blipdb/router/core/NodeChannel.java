@@ -10,6 +10,7 @@ import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Heartbeat;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.Ping;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.List;
@@ -161,7 +162,7 @@ final class NodeChannel implements FrameListener {
 
     void sendPing() {
         if (isOpen() && health.tryStartPing(router.readClock())) {
-            sink.sendFrame(FrameType.PING, 0);
+            sink.sendFrame(FrameType.PING, 0, new Ping(health.getPendingPingCount())::writeTo);
         }
     }
 

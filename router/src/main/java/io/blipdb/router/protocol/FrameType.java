@@ -19,7 +19,7 @@ public enum FrameType {
     ABANDON,
     /** To the node: the session continues on this probe, with the snapshot of its replay. */
     PROMOTE,
-    /** To the node: asks for a {@link #PONG}. */
+    /** To the node: asks for a {@link #PONG}. See {@link Ping}. */
     PING,
     /** To the node: asks it to order a {@link FenceRequest}, usually for the channel of another node. */
     FENCE,

@@ -16,10 +16,11 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * the settings, which seldom change, the status, and the record of the open transaction. Only the event loop calls it.
  */
 public final class SessionMigration {
-    /** A node that is cut off must still answer KILL QUERY. */
-    private static final long DEPARTURE_BARRIER_TIMEOUT_SECONDS = 1;
-
     private final Session session;
     private final SqlEngine engine;
     private final SessionLocks userLocks;
@@ -41,7 +39,9 @@ public final class SessionMigration {
     private volatile boolean isCopy;
     private long channelId;
     private int streamId;
-    private BooleanSupplier isStreamEnded = () -> false;
+    private Supplier<CompletableFuture<Boolean>> departureCheck = () -> CompletableFuture.completedFuture(false);
+    private volatile long arrivalRequestIndex;
+    private final AtomicLong responseCount = new AtomicLong();
     private volatile boolean isResuming;
     private boolean isMoving;
     private boolean expectsRowLocks;
@@ -73,12 +73,17 @@ public final class SessionMigration {
     /**
      * Names the stream on which the router has attached the session. It must precede the login or import.
      *
-     * @param isStreamEnded tells whether the router is known to have left the stream
+     * @param departureCheck implements {@link #checkDeparture} on the event loop
      */
-    public void setStream(long channelId, int streamId, BooleanSupplier isStreamEnded) {
-        this.isStreamEnded = isStreamEnded;
+    public void setStream(long channelId, int streamId, Supplier<CompletableFuture<Boolean>> departureCheck) {
+        this.departureCheck = departureCheck;
         this.channelId = channelId;
         this.streamId = streamId;
+    }
+
+    /** Sets the number of requests that the connection has completed on earlier streams. */
+    public void setArrivalRequestIndex(long requestIndex) {
+        arrivalRequestIndex = requestIndex;
     }
 
     /** Marks the time from the arrival of a moved session until its request in flight has started again. */
@@ -228,6 +233,7 @@ public final class SessionMigration {
      * transaction, so nobody would take over the row locks that it has got here.
      */
     public void recordResponse(BooleanSupplier isFenced) {
+        responseCount.lazySet(responseCount.get() + 1);
         if (!hasResponded) {
             hasResponded = true;
             replayedLockNames = Set.of();
@@ -276,13 +282,23 @@ public final class SessionMigration {
         return isResuming;
     }
 
-    /** Tells whether the router has left the session's stream, which a paused node learns from a barrier. Thread-safe. */
+    /**
+     * Completes with false once the router can no longer repeat the current or latest request, or with true if it leaves the
+     * session's stream before that. Any thread may call it.
+     */
     CompletableFuture<Boolean> checkDeparture() {
-        ScheduledExecutorService eventLoop = session.getClient().getEventLoop();
-        return CompletableFuture.supplyAsync(() -> engine.getLocalCatalog().refresh(eventLoop), eventLoop)
-                .thenCompose(barrier -> barrier.thenApply(_ -> true))
-                .completeOnTimeout(false, DEPARTURE_BARRIER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .handleAsync((_, _) -> isStreamEnded.getAsBoolean(), eventLoop);
+        return CompletableFuture.supplyAsync(departureCheck, session.getClient().getEventLoop())
+                .thenCompose(check -> check);
+    }
+
+    /** Any thread may call it. */
+    long getArrivalRequestIndex() {
+        return arrivalRequestIndex;
+    }
+
+    /** Returns the index of the current or else the next request among all of the connection. Any thread may call it. */
+    long getRequestIndex() {
+        return arrivalRequestIndex + responseCount.get();
     }
 
     /** Returns whether the session is between {@link #importCopy} and {@link #promoteCopy}. Any thread may call it. */

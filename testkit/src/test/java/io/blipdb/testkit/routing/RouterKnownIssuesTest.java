@@ -102,34 +102,6 @@ class RouterKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "kill_query_repeats_after_lost_response", message = "the error of the update.*but was: 0")
-    void killedStatementIsNotRepeatedAfterItsResponseIsLost() {
-        SimulatedClient client = router.openClient();
-        String connectionId =
-                router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
-        SimulatedNode node = findNode(client);
-        SimulatedClient operator = router.openClient();
-        while (findNode(operator).equals(node)) {
-            operator = router.openClient();
-        }
-        router.executeRequest(operator, "BEGIN; SELECT * FROM shop.seat FOR UPDATE");
-        CompletableFuture<Response> update =
-                ScriptedRouter.sendCommand(client, COM_QUERY, "UPDATE shop.seat SET price = 0");
-        cluster.runFor(Duration.ofMillis(100));
-
-        Runnable resume =
-                ProcessFaults.stallDevice(cluster.getRoute(node.getId()).responses());
-        router.executeRequest(operator, "KILL QUERY " + connectionId);
-        cluster.runFor(ScriptedRouter.BLIP_DURATION);
-        resume.run();
-        router.executeRequest(operator, "COMMIT");
-
-        assertThat(router.awaitResponse(update).errorNumber())
-                .as("the error of the update")
-                .isEqualTo(1317);
-    }
-
-    @Test
     @ExpectedFailure(issue = "second_skip_locked_read_fails_move", message = "the error of COMMIT.*but was: 1213")
     void workerKeepsTwoJobsThatItHasLockedInDescendingOrder() {
         String dequeue = "SELECT id FROM shop.seat WHERE price > 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";

@@ -363,19 +363,12 @@ class SessionMoveFaultTest {
         String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
         int nodeId = findClientNodeId();
         SimulatedClient operator = openClientOnAnotherNode(nodeId);
-        router.executeRequest(operator, "BEGIN; SELECT * FROM test.job FOR UPDATE");
-        CompletableFuture<Response> update =
-                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "UPDATE job SET status = 1");
-        cluster.runFor(Duration.ofMillis(100));
+        CompletableFuture<Response> update = startBlockedUpdate(operator);
 
         Runnable resume = ProcessFaults.pauseNode(cluster.getNodes().getNode(nodeId));
         CompletableFuture<Response> kill =
                 ScriptedRouter.sendCommand(operator, SimulatedClient.COM_QUERY, command + " " + id);
-        for (int millis = 0; millis < 4000 && !update.isDone(); millis++) {
-            cluster.runFor(Duration.ofMillis(1));
-            // The request is repeated by a thread that the simulation does not schedule.
-            LockSupport.parkNanos(2_000_000);
-        }
+        runUntilAnswered(update);
         resume.run();
         assertThat(router.awaitResponse(kill).errorNumber()).as(command).isZero();
         router.executeRequest(operator, "COMMIT");
@@ -400,6 +393,78 @@ class SessionMoveFaultTest {
         cluster.waitUntil(killer.getOutcome()::isDone, () -> "a node has registered the session");
 
         assertThat(killer.getOutcome()).as("the outcome of KILL").isCompletedWithValue("KILLED");
+    }
+
+    @Test
+    void killedStatementIsNotRepeatedAfterItsResponseIsLost() {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        int nodeId = findClientNodeId();
+        SimulatedClient operator = openClientOnAnotherNode(nodeId);
+        CompletableFuture<Response> update = startBlockedUpdate(operator);
+
+        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+        CompletableFuture<Response> kill =
+                ScriptedRouter.sendCommand(operator, SimulatedClient.COM_QUERY, "KILL QUERY " + id);
+        runUntilAnswered(kill);
+        cluster.runFor(BLIP_DURATION);
+        resume.run();
+        assertThat(router.awaitResponse(kill).errorNumber()).as("KILL QUERY").isZero();
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(update).errorNumber()).as("the update").isEqualTo(1317);
+    }
+
+    @Test
+    void killQueryDoesNotInterruptTheNextStatementAfterItsAcknowledgementIsLost() {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        int nodeId = findClientNodeId();
+        SimulatedClient operator = openClientOnAnotherNode(nodeId);
+        CompletableFuture<Response> update = startBlockedUpdate(operator);
+
+        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).requests());
+        CompletableFuture<Response> kill =
+                ScriptedRouter.sendCommand(operator, SimulatedClient.COM_QUERY, "KILL QUERY " + id);
+        assertThat(router.awaitResponse(update).errorNumber()).as("the update").isEqualTo(1317);
+        CompletableFuture<Response> nextUpdate =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "UPDATE job SET status = 2");
+        runUntilAnswered(kill);
+        assertThat(kill).isCompletedWithValueMatching(response -> response.errorNumber() == 0);
+        resume.run();
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(nextUpdate).errorNumber()).as("the next update").isZero();
+    }
+
+    @Test
+    void killQueryReturnsWhileTheNextStatementOfItsTargetWaits() {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        SimulatedClient operator = openClientOnAnotherNode(findClientNodeId());
+        router.executeRequest(operator, "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> request = ScriptedRouter.sendCommand(
+                client, SimulatedClient.COM_QUERY, "SELECT SLEEP(200); UPDATE job SET status = 1");
+        cluster.runFor(Duration.ofMillis(100));
+
+        router.executeRequest(operator, "KILL QUERY " + id);
+        assertThat(request).isNotDone();
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(request).errorNumber()).isZero();
+    }
+
+    private CompletableFuture<Response> startBlockedUpdate(SimulatedClient lockHolder) {
+        router.executeRequest(lockHolder, "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> update =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "UPDATE job SET status = 1");
+        cluster.runFor(Duration.ofMillis(100));
+        return update;
+    }
+
+    /** Lets real time pass too, because KILL is repeated by a thread that the simulation does not schedule. */
+    private void runUntilAnswered(CompletableFuture<Response> response) {
+        for (int millis = 0; millis < 4000 && !response.isDone(); millis++) {
+            cluster.runFor(Duration.ofMillis(1));
+            LockSupport.parkNanos(2_000_000);
+        }
     }
 
     private SimulatedClient openClientOnAnotherNode(int nodeId) {

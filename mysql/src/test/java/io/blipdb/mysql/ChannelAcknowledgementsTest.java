@@ -1,0 +1,39 @@
+package io.blipdb.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.router.protocol.Ping;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ChannelAcknowledgementsTest {
+    private final ChannelAcknowledgements acknowledgements = new ChannelAcknowledgements();
+    private final AtomicInteger callCount = new AtomicInteger();
+
+    ChannelAcknowledgementsTest() {
+        acknowledgements.recordPing(new Ping(1));
+        acknowledgements.addCallback(callCount::incrementAndGet);
+    }
+
+    @Test
+    void pingAcknowledgesOnlyTheFramesBeforeAReceivedHeartbeat() {
+        acknowledgements.recordPing(new Ping(1));
+        acknowledgements.recordPing(new Ping(2));
+        assertThat(callCount).hasValue(0);
+
+        acknowledgements.recordPing(new Ping(2));
+        assertThat(callCount).hasValue(1);
+    }
+
+    @Test
+    void pingWithoutABodyImpliesTheMaximumPendingCount() {
+        for (int index = 0; index < Ping.MAX_PENDING_COUNT; index++) {
+            acknowledgements.recordPing(Ping.readFrom(Unpooled.EMPTY_BUFFER));
+        }
+        assertThat(callCount).hasValue(0);
+
+        acknowledgements.recordPing(Ping.readFrom(Unpooled.EMPTY_BUFFER));
+        assertThat(callCount).hasValue(1);
+    }
+}

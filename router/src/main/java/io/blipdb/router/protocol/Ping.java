@@ -1,0 +1,22 @@
+package io.blipdb.router.protocol;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * A router's request for a {@link Heartbeat}. Frames arrive in order, so it also acknowledges every frame that precedes
+ * the latest heartbeat that the router has received.
+ *
+ * @param pendingCount the number of unanswered pings at the router, including this one
+ */
+public record Ping(int pendingCount) {
+    /** Bounds what is queued for a silent node. Release 0.2.0 has the same bound, and sends no {@code pendingCount}. */
+    public static final int MAX_PENDING_COUNT = 8;
+
+    public static Ping readFrom(ByteBuf source) {
+        return new Ping(source.isReadable() ? source.readUnsignedByte() : MAX_PENDING_COUNT);
+    }
+
+    public void writeTo(ByteBuf target) {
+        target.writeByte(pendingCount);
+    }
+}
