@@ -67,6 +67,7 @@ final class ChannelEndpoint implements FrameListener {
     private long tickCount;
     private long silenceMillis;
     private boolean isOpening;
+    private boolean isDrainAcknowledged;
     private long inputCount;
 
     /** Published at each tick, with {@code inputCount} as its request count. */
@@ -131,6 +132,11 @@ final class ChannelEndpoint implements FrameListener {
         return fence == null || fence.isFenced(streamId);
     }
 
+    /** Returns whether the router knows that this node drains, and all input that it had sent before has arrived. */
+    boolean isDrainAcknowledged() {
+        return isDrainAcknowledged;
+    }
+
     void removeStream(int streamId) {
         streams.remove(streamId);
     }
@@ -167,6 +173,12 @@ final class ChannelEndpoint implements FrameListener {
     }
 
     private void answerPing(Ping ping) {
+        if (loop.isDraining() && !isDrainAcknowledged) {
+            acknowledgements.addCallback(() -> {
+                isDrainAcknowledged = true;
+                listStreams().forEach(StreamTransport::closeIfDrained);
+            });
+        }
         sink.sendFrame(FrameType.PONG, 0, barrierProbe.createHeartbeat(loop.isDraining())::writeTo);
         acknowledgements.recordPing(ping);
     }

@@ -144,7 +144,8 @@ final class Connection implements LoginQueue.PendingLogin {
     void closeIfDrained() {
         if (loop.isDraining()
                 && ((isIdle && !isReceivingRequest()) || dispatcher.isSendingLog())
-                && !session.getState().getTransaction().isOpen()) {
+                && !session.getState().getTransaction().isOpen()
+                && transport.canCloseForShutdown()) {
             isClosing = true;
             transport.closeForShutdown();
         }

@@ -155,6 +155,10 @@ final class StreamTransport implements Transport {
         }
     }
 
+    void closeIfDrained() {
+        connection.runGuarded(connection::closeIfDrained);
+    }
+
     /** Ends the wait for acknowledgements, because the router is gone. */
     void expireDepartureChecks() {
         departureChecks.completeChecks(Integer.MAX_VALUE, endpoint.isFenced(id));
@@ -279,6 +283,11 @@ final class StreamTransport implements Transport {
             output.sendFrame(FrameType.CLOSE, body -> body.writeBytes(rest));
             endStream();
         });
+    }
+
+    @Override
+    public boolean canCloseForShutdown() {
+        return endpoint.isDrainAcknowledged() && deferredInput == null;
     }
 
     @Override

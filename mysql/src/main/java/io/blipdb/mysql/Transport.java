@@ -66,6 +66,11 @@ interface Transport {
     /** Sends {@code packets}, and closes the connection in a way that lets the client read them. */
     void closeAfter(PacketWriter packets);
 
+    /** Returns false while {@link #closeForShutdown} could cross a request that no other node can be sent again. */
+    default boolean canCloseForShutdown() {
+        return true;
+    }
+
     /** Ends the idle connection once its output is sent, because the node shuts down. */
     void closeForShutdown();
 

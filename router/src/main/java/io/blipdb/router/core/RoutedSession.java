@@ -293,6 +293,11 @@ public final class RoutedSession {
 
     private void startRequest(Stream current) {
         if (input.hasLargeRequest()) {
+            if (canRebalance() && !current.channel().isHealthy() && router.hasHealthyChannel()) {
+                // The request cannot be repeated, so it must not start on a node that is about to drop the stream.
+                leaveStream(RouterCounter.BALANCING_MOVES);
+                return;
+            }
             pinRequest();
             input.setDemand(Demand.PAYLOAD);
             return;
@@ -306,13 +311,17 @@ public final class RoutedSession {
         }
         phase = Phase.REPEATABLE;
         hasProbed = false;
-        if (image.isMovable() && !image.hasRecord() && shouldRebalance(current.channel())) {
+        if (canRebalance() && shouldRebalance(current.channel())) {
             router.countEvent(RouterCounter.BALANCING_MOVES);
             detachStream(current, FrameType.ABANDON, false);
             attachOrWait();
         } else {
             sendRequest(current);
         }
+    }
+
+    private boolean canRebalance() {
+        return image.isMovable() && !image.hasRecord();
     }
 
     private boolean shouldRebalance(NodeChannel channel) {

@@ -69,23 +69,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    @Test
-    @ExpectedFailure(issue = "graceful_stop_closes_starting_upload", message = "the error of the upload.*but was: -1")
-    void uploadSucceedsIfItsNodeStartsDrainingBeforeItArrives() {
-        SimulatedClient client = router.openClient();
-        int nodeId = findNode(client).getId();
-        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
-        cluster.getProcess(nodeId).startDraining();
-        CompletableFuture<Response> upload =
-                ScriptedRouter.sendCommand(client, COM_QUERY, "DO '" + "x".repeat(2 << 20) + "'");
-        cluster.runFor(Duration.ofMillis(5));
-        resume.run();
-
-        assertThat(router.awaitResponse(upload).errorNumber())
-                .as("the error of the upload")
-                .isZero();
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"READ ONLY", "WITH CONSISTENT SNAPSHOT"})
     @ExpectedFailure(issue = "read_only_transaction_fails_in_crash", message = "the error of the read.*but was: 1213")

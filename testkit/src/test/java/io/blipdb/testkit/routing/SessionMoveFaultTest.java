@@ -451,6 +451,22 @@ class SessionMoveFaultTest {
         assertThat(router.awaitResponse(request).errorNumber()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20})
+    void uploadSucceedsIfItsNodeStartsDrainingBeforeItArrives(int delayMillis) {
+        int nodeId = findClientNodeId();
+        cluster.getProcess(nodeId).startDraining();
+        cluster.runFor(Duration.ofMillis(delayMillis));
+        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+        CompletableFuture<Response> upload =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "DO '" + "x".repeat(2 << 20) + "'");
+        cluster.runFor(Duration.ofMillis(5));
+        resume.run();
+
+        assertThat(router.awaitResponse(upload).errorNumber()).as("the upload").isZero();
+        cluster.waitUntil(() -> cluster.getProcess(nodeId).getConnectionCount() == 0, () -> "the node has drained");
+    }
+
     private CompletableFuture<Response> startBlockedUpdate(SimulatedClient lockHolder) {
         router.executeRequest(lockHolder, "BEGIN; SELECT * FROM test.job FOR UPDATE");
         CompletableFuture<Response> update =
