@@ -9,14 +9,21 @@ import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.LockedRows;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The services that a session gives to the statement that it executes. One thread at a time uses it. */
 public interface StatementContext extends EvaluationContext {
     /** Returns the current transaction. Only statements that read or write data may call it. */
     Transaction getTransaction();
+
+    /** Returns the record of this execution's SKIP LOCKED reads, or null if no other node can replay the statement. */
+    default @Nullable LockedRows findLockedRows() {
+        return null;
+    }
 
     /**
      * Accounts for the work on one row, so that a long statement leaves the event loop and can be killed.

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.blipdb.sql.type.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +35,9 @@ public final class StatementInputs {
         /** The result of GET_LOCK. Nodes know it from cluster version 4. */
         NAMED_LOCK,
         /** The connection id of another session that holds a named lock. Nodes know it from cluster version 4. */
-        NAMED_LOCK_OWNER
+        NAMED_LOCK_OWNER,
+        /** The encoded {@link LockedRows}, if there are any. Nodes know it from cluster version 4. */
+        LOCKED_ROWS
     }
 
     /**
@@ -58,6 +62,7 @@ public final class StatementInputs {
     private final long maxSizeBytes;
     private long sizeBytes;
     private @Nullable SplittableRandom random;
+    private @Nullable LockedRows lockedRows;
 
     /** Stops recording once {@link #getSizeBytes} exceeds {@code maxSizeBytes}. */
     public StatementInputs(List<Input> originalInputs, long maxSizeBytes) {
@@ -110,11 +115,28 @@ public final class StatementInputs {
         return random.nextDouble();
     }
 
+    /** With {@code repeatsOriginal}, only the rows that the original execution has locked are eligible. */
+    public LockedRows getLockedRows(boolean repeatsOriginal) {
+        checkState(maxSizeBytes > 0, "UNRECORDED is shared between threads, and cannot hold locked rows");
+        if (lockedRows == null) {
+            Queue<Object> original = originalValues.get(new Source(Kind.LOCKED_ROWS));
+            byte[] encoded = original == null ? new byte[0] : (byte[]) original.element();
+            lockedRows = new LockedRows(repeatsOriginal ? encoded : null, maxSizeBytes);
+        }
+        return lockedRows;
+    }
+
     public List<Input> getRecordedInputs() {
-        return List.copyOf(inputs);
+        if (lockedRows == null || lockedRows.getSizeBytes() == 0) {
+            return List.copyOf(inputs);
+        }
+        List<Input> recorded = new ArrayList<>(inputs);
+        recorded.add(new Input(new Source(Kind.LOCKED_ROWS), lockedRows.encode()));
+        return List.copyOf(recorded);
     }
 
     public long getSizeBytes() {
-        return sizeBytes;
+        int rowBytes = lockedRows == null ? 0 : lockedRows.getSizeBytes();
+        return rowBytes == 0 ? sizeBytes : sizeBytes + INPUT_OVERHEAD_BYTES + rowBytes;
     }
 }

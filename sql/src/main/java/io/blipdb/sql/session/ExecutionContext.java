@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -23,6 +24,7 @@ import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
+import io.blipdb.sql.expression.LockedRows;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.tree.WriteStatement;
@@ -189,6 +191,16 @@ final class ExecutionContext implements CommandContext {
                             TransactionRecord.MAX_SIZE_BYTES);
         }
         return inputs;
+    }
+
+    @Override
+    public @Nullable LockedRows findLockedRows() {
+        SessionMigration migration = session.getMigration();
+        return migration.isRouted()
+                        && session.getRecorder().findRecord() != null
+                        && getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4
+                ? getInputs().getLockedRows(migration.isReplaying())
+                : null;
     }
 
     boolean usesTransaction() {

@@ -84,23 +84,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    @Test
-    @ExpectedFailure(issue = "second_skip_locked_read_fails_move", message = "the error of COMMIT.*but was: 1213")
-    void workerKeepsTwoJobsThatItHasLockedInDescendingOrder() {
-        String dequeue = "SELECT id FROM shop.seat WHERE price > 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-        SimulatedClient producer = router.openClient();
-        SimulatedClient worker = router.openClient();
-        SimulatedNode node = findNode(worker);
-        router.executeRequest(worker, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + dequeue);
-        router.executeRequest(producer, "INSERT INTO shop.seat VALUES (0, 100)");
-        assertThat(router.executeRequest(worker, dequeue)).containsExactly("0");
-        router.pauseNode(node.getId(), ScriptedRouter.BLIP_DURATION);
-
-        assertThat(router.tryRequest(worker, "COMMIT").errorNumber())
-                .as("the error of COMMIT")
-                .isZero();
-    }
-
     /** A transaction that has asked for its node's name cannot be replayed on another node. */
     private SimulatedNode findNode(SimulatedClient client) {
         String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();

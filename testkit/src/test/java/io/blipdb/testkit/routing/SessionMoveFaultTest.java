@@ -467,6 +467,31 @@ class SessionMoveFaultTest {
         cluster.waitUntil(() -> cluster.getProcess(nodeId).getConnectionCount() == 0, () -> "the node has drained");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM job WHERE status = 0 ORDER BY id LIMIT 1",
+                "SELECT id FROM job WHERE id < 1",
+                "SELECT id FROM job WHERE id = 0",
+                "SELECT MIN(id + status) FROM job",
+                "SELECT a.id FROM job a JOIN job b ON a.id = b.id ORDER BY a.id + b.status LIMIT 1"
+            })
+    void workerKeepsAJobThatItsEarlierSkipLockedReadWouldNowReturn(String query) {
+        String dequeue = query + " FOR UPDATE SKIP LOCKED";
+        router.executeRequest(client, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + dequeue);
+        SimulatedClient producer = router.openClient();
+        router.executeRequest(producer, "INSERT INTO test.job VALUES (0, 0)");
+        producer.disconnect();
+        assertThat(router.executeRequest(client, dequeue)).containsExactly("0");
+
+        router.pauseNode(findClientNodeId(), BLIP_DURATION);
+        router.executeRequest(client, "UPDATE job SET status = 1 WHERE id = 0");
+        router.pauseNode(findClientNodeId(), BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, "COMMIT; SELECT id FROM job WHERE status = 1"))
+                .containsExactly("0");
+    }
+
     private CompletableFuture<Response> startBlockedUpdate(SimulatedClient lockHolder) {
         router.executeRequest(lockHolder, "BEGIN; SELECT * FROM test.job FOR UPDATE");
         CompletableFuture<Response> update =

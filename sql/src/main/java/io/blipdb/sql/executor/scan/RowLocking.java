@@ -1,8 +1,10 @@
 package io.blipdb.sql.executor.scan;
 
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.LockedRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +15,21 @@ public record RowLocking(RowSource input, List<RowAccess> tables) implements Row
         return input.produceRows(frame, context, () -> {
             for (RowAccess table : tables) {
                 if (frame[table.keySlot()] instanceof byte[] key
-                        && !context.getTransaction().lockRow(key, table.lockMode(), table.waitPolicy())) {
+                        && !tryLockRow(key, table, context)) {
                     return true;
                 }
             }
             return consumer.acceptRow();
         });
+    }
+
+    private static boolean tryLockRow(byte[] key, RowAccess table, StatementContext context) {
+        LockedRows lockedRows = table.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? context.findLockedRows() : null;
+        boolean isLocked = (lockedRows == null || lockedRows.isEligible(key))
+                && context.getTransaction().lockRow(key, table.lockMode(), table.waitPolicy());
+        if (isLocked && lockedRows != null) {
+            lockedRows.addRow(key);
+        }
+        return isLocked;
     }
 }

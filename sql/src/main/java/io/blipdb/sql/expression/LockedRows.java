@@ -1,0 +1,53 @@
+package io.blipdb.sql.expression;
+
+import com.google.common.hash.Hashing;
+import io.blipdb.sql.type.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that one execution of a statement has locked with SKIP LOCKED, as 64-bit hashes of their keys. The replay of a
+ * move holds the locks of all its statements from the start, so only these tell which rows each statement may choose.
+ */
+public final class LockedRows {
+    private final ByteWriter hashes = new ByteWriter(Long.BYTES);
+    private final long @Nullable [] sortedOriginalHashes;
+    private final long maxSizeBytes;
+
+    /** {@code original} is a result of {@link #encode}, or null if every row is eligible. */
+    LockedRows(byte @Nullable [] original, long maxSizeBytes) {
+        this.maxSizeBytes = maxSizeBytes;
+        sortedOriginalHashes = original == null ? null : decodeHashes(original);
+    }
+
+    public boolean isEligible(byte[] key) {
+        return sortedOriginalHashes == null || Arrays.binarySearch(sortedOriginalHashes, hashKey(key)) >= 0;
+    }
+
+    /** Has no effect above {@code maxSizeBytes}, where the transaction's record is discarded. */
+    public void addRow(byte[] key) {
+        if (hashes.getSize() <= maxSizeBytes) {
+            hashes.writeLong(hashKey(key), Long.BYTES);
+        }
+    }
+
+    int getSizeBytes() {
+        return hashes.getSize();
+    }
+
+    byte[] encode() {
+        return hashes.toByteArray();
+    }
+
+    private static long[] decodeHashes(byte[] encoded) {
+        long[] decoded = new long[encoded.length / Long.BYTES];
+        ByteBuffer.wrap(encoded).asLongBuffer().get(decoded);
+        Arrays.sort(decoded);
+        return decoded;
+    }
+
+    private static long hashKey(byte[] key) {
+        return Hashing.farmHashFingerprint64().hashBytes(key).asLong();
+    }
+}
