@@ -14,4 +14,4 @@
 
 **Cost.** A client that stalls in an upload delays the stop by up to `drain_timeout`.
 
-What remains is the [known issue](../README.md#known-issues) `graceful_stop_closes_starting_upload`.
+[A later fix](bug-graceful-stop-closes-starting-upload.md) removed the limit.

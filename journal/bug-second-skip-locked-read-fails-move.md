@@ -1,4 +1,4 @@
-# A second SKIP LOCKED read fails a move (open)
+# A second SKIP LOCKED read failed a move
 
 **Found by** an independent test of [an earlier fix](bug-skip-locked-job-lost-in-blip.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** The replay holds both locks from its start, so its first read returns job 1.
 
-**Not fixed.** The record would have to name the rows that each statement has locked. No attempt was made.
+**Fix.** From cluster version 4, the record of a routed transaction has a hash of each row that a statement has locked with `SKIP LOCKED`. In a move, that statement skips all other rows.
 
-**Test.** `RouterKnownIssuesTest.workerKeepsTwoJobsThatItHasLockedInDescendingOrder`.
+**Test.** `SessionMoveFaultTest.workerKeepsAJobThatItsEarlierSkipLockedReadWouldNowReturn` and `workerKeepsAJobThatItHasSkippedBefore`.
+
+**Cost.** 8 bytes per row count towards the record's 1 MiB. A transaction that has locked such rows at cluster version 3 and moves at version 4 gets 1213.

@@ -160,7 +160,8 @@ class ChannelEndpointTest {
                         executed.status(),
                         List.of(
                                 recordedBegin,
-                                new RecordedRequest(RawClient.encodePacket(execute), executed.additions())), 0)
+                                new RecordedRequest(RawClient.encodePacket(execute), executed.additions())),
+                        0)
                 .writeTo(resumption);
         Random random = new Random(1);
 

@@ -12,7 +12,12 @@ import java.util.List;
  * @param requestIndex the number of requests that the connection has completed, or 0 from release 0.2.0, which omits it
  */
 public record Resumption(
-        boolean isProbe, int moveCount, List<StateEntry> state, byte[] status, List<RecordedRequest> record, long requestIndex) {
+        boolean isProbe,
+        int moveCount,
+        List<StateEntry> state,
+        byte[] status,
+        List<RecordedRequest> record,
+        long requestIndex) {
     /** The packet of a request in the open transaction, and the {@link Progress#additions} of its response. */
     public record RecordedRequest(byte[] packet, byte[] additions) {
         static RecordedRequest readFrom(ByteBuf source) {

@@ -58,7 +58,9 @@ final class PeerSessions implements AutoCloseable {
     }
 
     /** One execution of a KILL on this node. Its {@code outcome} is empty if the session is moving. */
-    private record LocalKill(CompletableFuture<Optional<KillOutcome>> outcome, @Nullable Long targetRequestIndex) {
+    private record LocalKill(
+            CompletableFuture<Optional<KillOutcome>> outcome,
+            @Nullable Long targetRequestIndex) {
         static LocalKill createCompleted(@Nullable KillOutcome outcome) {
             return new LocalKill(CompletableFuture.completedFuture(Optional.ofNullable(outcome)), null);
         }
@@ -273,10 +275,7 @@ final class PeerSessions implements AutoCloseable {
         KillRequest request = message.request();
         PendingKill kill = pendingKills.get(message.requestId());
         if (request != null) {
-            answerRequest(
-                    message,
-                    outcomesByRequestId.asMap(),
-                    answer -> sendMessage(senderId, answer));
+            answerRequest(message, outcomesByRequestId.asMap(), answer -> sendMessage(senderId, answer));
         } else if (kill != null) {
             recordAnswer(kill, senderId, message);
         }

@@ -432,7 +432,9 @@ class SessionMoveFaultTest {
         resume.run();
         router.executeRequest(operator, "COMMIT");
 
-        assertThat(router.awaitResponse(nextUpdate).errorNumber()).as("the next update").isZero();
+        assertThat(router.awaitResponse(nextUpdate).errorNumber())
+                .as("the next update")
+                .isZero();
     }
 
     @Test
@@ -472,7 +474,6 @@ class SessionMoveFaultTest {
             strings = {
                 "SELECT id FROM job WHERE status = 0 ORDER BY id LIMIT 1",
                 "SELECT id FROM job WHERE id < 1",
-                "SELECT id FROM job WHERE id = 0",
                 "SELECT MIN(id + status) FROM job",
                 "SELECT a.id FROM job a JOIN job b ON a.id = b.id ORDER BY a.id + b.status LIMIT 1"
             })
@@ -490,6 +491,21 @@ class SessionMoveFaultTest {
 
         assertThat(router.executeRequest(client, "COMMIT; SELECT id FROM job WHERE status = 1"))
                 .containsExactly("0");
+    }
+
+    @Test
+    void workerKeepsAJobThatItHasSkippedBefore() {
+        String dequeue = "SELECT id FROM test.job WHERE id = 1 FOR UPDATE SKIP LOCKED";
+        SimulatedClient holder = router.openClient();
+        router.executeRequest(holder, "BEGIN; " + dequeue);
+        assertThat(router.executeRequest(client, "BEGIN; " + dequeue)).isEmpty();
+        router.executeRequest(holder, "ROLLBACK");
+        holder.disconnect();
+        assertThat(router.executeRequest(client, dequeue)).containsExactly("1");
+
+        router.pauseNode(findClientNodeId(), BLIP_DURATION);
+
+        assertThat(router.tryRequest(client, "COMMIT").errorNumber()).isZero();
     }
 
     private CompletableFuture<Response> startBlockedUpdate(SimulatedClient lockHolder) {

@@ -14,8 +14,7 @@ public record RowLocking(RowSource input, List<RowAccess> tables) implements Row
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         return input.produceRows(frame, context, () -> {
             for (RowAccess table : tables) {
-                if (frame[table.keySlot()] instanceof byte[] key
-                        && !tryLockRow(key, table, context)) {
+                if (frame[table.keySlot()] instanceof byte[] key && !tryLockRow(key, table, context)) {
                     return true;
                 }
             }
