@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.scan;
 
+import java.util.List;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
@@ -29,17 +31,36 @@ public final class IndexProbe {
      * A stored value such that no other stored value lies between it and the operand.
      *
      * @param operandOrder zero if the operand equals {@code value}, negative if it is less, positive if it is greater
+     * @param repeatedTime both occurrences, if the operand is a local time whose first occurrence is {@code value}
      */
-    public record Bound(Object value, int operandOrder) {}
+    public record Bound(Object value, int operandOrder, @Nullable RepeatedTime repeatedTime) {
+        Bound(Object value, int operandOrder) {
+            this(value, operandOrder, null);
+        }
+
+        /** Returns the stored values that equal the operand. */
+        List<Object> listEqualValues() {
+            if (operandOrder != 0) {
+                return List.of();
+            }
+            return repeatedTime == null ? List.of(value) : repeatedTime.listOccurrences();
+        }
+    }
 
     private final SqlType columnType;
     private final Expression operand;
     private final SqlType comparisonType;
+    private final int maxValueCount;
 
     private IndexProbe(RowValue column, Expression operand, SqlType comparisonType) {
-        this.columnType = column.type();
-        this.operand = ComparisonOperands.convertOperand(operand, column, comparisonType);
+        this(column.type(), ComparisonOperands.convertOperand(operand, column, comparisonType), comparisonType, 1);
+    }
+
+    private IndexProbe(SqlType columnType, Expression operand, SqlType comparisonType, int maxValueCount) {
+        this.columnType = columnType;
+        this.operand = operand;
         this.comparisonType = comparisonType;
+        this.maxValueCount = maxValueCount;
     }
 
     /** Returns null if the comparison does not follow the index order, as for a string column and a number. */
@@ -69,6 +90,22 @@ public final class IndexProbe {
         return comparisonCollation == columnCollation.atVersion(CollationVersion.VERSION_2);
     }
 
+    /** Returns the probe for a {@link PointCondition} of a session whose time zone {@code hasOffsetTransitions}. */
+    public IndexProbe adaptToTimeZone(boolean hasOffsetTransitions) {
+        return hasOffsetTransitions && canBeRepeatedTime()
+                ? new IndexProbe(columnType, operand, comparisonType, 2)
+                : this;
+    }
+
+    boolean canBeRepeatedTime() {
+        return columnType.kind() == TypeKind.TIMESTAMP && operand.variability().isFixedInStatement();
+    }
+
+    /** Returns how many stored values can equal the operand. */
+    int getMaxValueCount() {
+        return maxValueCount;
+    }
+
     /** Returns null if the operand is NULL. */
     public @Nullable Bound evaluate(@Nullable Object[] row, EvaluationContext context) {
         Object value = operand.evaluate(row, context);
@@ -92,6 +129,10 @@ public final class IndexProbe {
         if (columnType.kind() == TypeKind.ENUM) {
             String member = Members.fromNumber(columnType, Members.findIndex(columnType, (String) value) + 1L);
             return new Bound(member, columnType.collation().compare((String) value, member));
+        }
+        if (value instanceof RepeatedTime repeated) {
+            RepeatedTime stored = repeated.truncateToMicros();
+            return new Bound(stored.first(), stored.equals(repeated) ? 0 : 1, stored);
         }
         // A constant that the column cannot hold lies between two microseconds.
         Object stored = switch (value) {

@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.scan;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
@@ -101,10 +102,35 @@ public abstract sealed class IntervalCondition implements KeyCondition {
             if (bound == null) {
                 return null;
             }
-            boolean admitsValue = bound.operandOrder() == 0 ? inclusive : (bound.operandOrder() < 0) == isLower;
+            RepeatedTime repeated = bound.repeatedTime();
+            Object limit = repeated == null || isLower ? bound.value() : repeated.second();
             KeyRange range =
-                    createHalfRange(prefix, part, bound.value(), isLower, admitsValue || part.prefixLength() > 0);
+                    createHalfRange(prefix, part, limit, isLower, admitsValue(bound) || part.prefixLength() > 0);
             return isLower ? range : range.intersectWith(createNotNullRange(prefix, part));
+        }
+
+        /** Between the occurrences of a repeated time, the local times on one side of the transition are not admitted. */
+        @Override
+        void addExcludedRanges(
+                byte[] prefix,
+                KeyPart part,
+                @Nullable Object[] frame,
+                StatementContext context,
+                List<KeyRange> excluded) {
+            IndexProbe.Bound bound = probe.canBeRepeatedTime() ? probe.evaluate(frame, context) : null;
+            if (bound == null || !(bound.repeatedTime() instanceof RepeatedTime repeated)) {
+                return;
+            }
+            Object limit = isLower ? repeated.second() : repeated.first();
+            KeyRange range = createHalfRange(prefix, part, limit, !isLower, !admitsValue(bound))
+                    .intersectWith(createHalfRange(prefix, part, repeated.transition(), isLower, isLower));
+            if (range != null) {
+                excluded.add(range);
+            }
+        }
+
+        private boolean admitsValue(IndexProbe.Bound bound) {
+            return bound.operandOrder() == 0 ? inclusive : (bound.operandOrder() < 0) == isLower;
         }
     }
 
@@ -134,12 +160,12 @@ public abstract sealed class IntervalCondition implements KeyCondition {
                 IndexProbe.Bound bound = probe.evaluate(frame, context);
                 if (bound == null) {
                     excluded.add(KeyRange.ofPrefix(prefix, false));
-                } else if (bound.operandOrder() == 0 && part.hasExactRanges()) {
+                } else if (part.hasExactRanges()) {
+for (Object value : bound.listEqualValues()) {
                     excluded.add(KeyRange.ofPrefix(
                             KeyRange.continueKey(prefix)
-                                    .writeValue(part, bound.value())
-                                    .toByteArray(),
-                            false));
+                                    .writeValue(part, value).toByteArray(), false));
+}
                 }
             }
         }

@@ -43,7 +43,7 @@ public sealed interface PointCondition extends KeyCondition {
 
         @Override
         public boolean isSingleValue() {
-            return probes.size() == 1;
+            return probes.size() == 1 && probes.getFirst().getMaxValueCount() == 1;
         }
     }
 
@@ -63,8 +63,16 @@ public sealed interface PointCondition extends KeyCondition {
         }
 
         @Override
+        public boolean isSingleValue() {
+            return probe == null || probe.getMaxValueCount() == 1;
+        }
+
+        @Override
         public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
             IndexProbe.Bound bound = probe == null ? null : probe.evaluate(frame, context);
+            if (bound != null && bound.repeatedTime() != null) {
+                return new ArrayList<>(bound.listEqualValues());
+            }
             return Collections.<@Nullable Object>singletonList(bound == null ? null : bound.value());
         }
     }
@@ -106,8 +114,8 @@ public sealed interface PointCondition extends KeyCondition {
     }
 
     private static void addExactValue(IndexProbe.@Nullable Bound bound, List<@Nullable Object> values) {
-        if (bound != null && bound.operandOrder() == 0) {
-            values.add(bound.value());
+        if (bound != null) {
+            values.addAll(bound.listEqualValues());
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression.operator;
 
+import java.time.Instant;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
@@ -27,10 +29,13 @@ import java.util.Objects;
 public final class ComparisonOperands {
     private ComparisonOperands() {}
 
-    /** Returns {@code operand}, which is compared with {@code other}, in the comparison's family. */
+    /**
+     * Returns {@code operand}, which is compared with {@code other}, in the comparison's family. Beside a TIMESTAMP column,
+     * its value can be a {@link RepeatedTime}.
+     */
     public static Expression convertOperand(Expression operand, Expression other, SqlType comparisonType) {
         if (ColumnConstants.isConverted(operand, other)) {
-            return ColumnConstants.convertConstant(operand, other.type(), comparisonType);
+            return includeRepeatedTime(ColumnConstants.convertConstant(operand, other.type(), comparisonType), operand);
         }
         if (comparisonType.hasDate() && operand.type().kind() == TypeKind.YEAR) {
             // A year is the date with a zero month and day.
@@ -54,7 +59,25 @@ public final class ComparisonOperands {
                             Operand.asDouble(operand),
                             (value, _) -> NumericConversions.roundFraction(value, comparisonType.scale()));
         }
-        return Coercions.coerceFamily(operand, comparisonType);
+        return includeRepeatedTime(Coercions.coerceFamily(operand, comparisonType), operand);
+    }
+
+    /** Extends {@code converted} to both occurrences of the local time {@code operand}, a number or temporal value. */
+    private static Expression includeRepeatedTime(Expression converted, Expression operand) {
+        if (converted.type().kind() != TypeKind.TIMESTAMP || operand.type().kind() == TypeKind.TIMESTAMP) {
+            return converted;
+        }
+        boolean canReadClock = operand.type().isTemporal() && operand.variability() == Variability.STATEMENT;
+        return CachedValue.cacheIfFixed(Derivation.of(converted.type())
+                .withInheritedNullability()
+                .apply(Operand.asValue(converted), (instant, context) -> {
+                    RepeatedTime repeated =
+                            RepeatedTime.findOccurrences((Instant) instant, instant, context.getTimeZone());
+                    // NOW() remains the current instant, so that a deadline does not expire an hour early.
+                    return repeated == null || (canReadClock && repeated.isInOverlap(context.getStatementTime()))
+                            ? instant
+                            : repeated;
+                }));
     }
 
     /**
@@ -131,7 +154,11 @@ public final class ComparisonOperands {
                             && !(rejectsInvalid
                                     && !ignoresSqlMode
                                     && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
-                        return Conversions.fromDateTime(parsed.value(), value, comparisonType, context);
+                        Object converted = Conversions.fromDateTime(parsed.value(), value, comparisonType, context);
+                        RepeatedTime repeated = converted instanceof Instant instant
+                                ? RepeatedTime.findOccurrences(instant, value, context.getTimeZone())
+                                : null;
+                        return repeated == null ? converted : repeated;
                     }
                     IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
                     if (irregular != null && (ignoresSqlMode || irregular.isAllowed(context))) {

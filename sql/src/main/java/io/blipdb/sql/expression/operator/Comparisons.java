@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression.operator;
 
+import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
@@ -27,7 +28,7 @@ public final class Comparisons {
         Expression second = ComparisonOperands.convertOperand(right, left, type);
         Comparator<Object> order = areIntegers
                 ? getIntegerOrder(left.type().unsigned(), right.type().unsigned())
-                : (leftValue, rightValue) -> Values.compare(type, leftValue, rightValue);
+                : type.kind() == TypeKind.TIMESTAMP ? RepeatedTime::compareTimestamps : (leftValue, rightValue) -> Values.compare(type, leftValue, rightValue);
         if (operator == ComparisonOperator.NULL_SAFE_EQUAL) {
             return createNullSafeEqual(first, second, order);
         }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression.operator;
 
+import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -74,6 +75,11 @@ public final class InLists {
                         .toList())
                 .mapCached((presentKeys, _) -> {
                     Set<Object> set = new HashSet<>(presentKeys);
+                    for (Object key : presentKeys) {
+                        if (key instanceof RepeatedTime repeated) {
+                            set.addAll(repeated.listOccurrences());
+                        }
+                    }
                     if (presentKeys.size() < values.size()) {
                         set.add(nullKey);
                     }

@@ -27,6 +27,11 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
         return CharacterSet.UTF8MB4;
     }
 
+    /** Returns whether the session's time zone has several offsets, so that a local time can occur twice. */
+    default boolean hasOffsetTransitions() {
+        return false;
+    }
+
     /** Returns the source of size estimates. */
     TransactionManager getTransactionManager();
 

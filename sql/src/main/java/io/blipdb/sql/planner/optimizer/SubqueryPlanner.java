@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.type.TypeKind;
 import com.google.common.base.Suppliers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -102,8 +103,7 @@ public final class SubqueryPlanner {
         testCost = lookup.cost();
         RowSource matches = Filter.of(lookup.buildSource(), List.of(equality));
         if (!isCorrelated) {
-            RowSource hashed = HashLookup.of(
-                    retainedSource.get(), columns, operands, FrameSlots.ofColumns(List.of()), state.allocateSlot());
+            RowSource hashed = createHashLookup(operands);
             double hashingCost = plan.cost() + plan.rowCount() * Costs.HASH_INSERTION;
             matches = lookup.cost() < plan.cost()
                     ? new AdaptiveChoice(
@@ -146,6 +146,27 @@ public final class SubqueryPlanner {
         return Optional.of(condition);
     }
 
+    /** A constant local time can equal two TIMESTAMP values, so it filters the hashed rows instead of being a key. */
+    private RowSource createHashLookup(List<Expression> operands) {
+        List<Expression> filters = new ArrayList<>();
+        List<RowValue> buildValues = new ArrayList<>();
+        List<Expression> probeValues = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            RowValue column = columns.get(index);
+            Expression operand = operands.get(index);
+            if (state.getContext().hasOffsetTransitions()
+                    && column.type().kind() == TypeKind.TIMESTAMP
+                    && operand.variability().isFixedInStatement()) {
+                filters.add(Comparisons.create(ComparisonOperator.EQUAL, operand, column));
+            } else {
+                buildValues.add(column);
+                probeValues.add(operand);
+            }
+        }
+        return HashLookup.of(
+                Filter.of(retainedSource.get(), filters), buildValues, probeValues, FrameSlots.ofColumns(List.of()), state.allocateSlot());
+    }
+
     private List<Restriction> restrictToOperands(List<Expression> operands) {
         List<Restriction> restrictions = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
@@ -153,6 +174,7 @@ public final class SubqueryPlanner {
                     ? null
                     : IndexProbe.create(columns.get(index).type(), operands.get(index), true);
             if (probe != null) {
+                probe = probe.adaptToTimeZone(state.getContext().hasOffsetTransitions());
                 restrictions.add(Restriction.of(new ColumnPredicate(
                         columns.get(index).index(), new PointCondition.AnyOf(List.of(probe)), Dependencies.OUTER)));
             }

@@ -171,7 +171,7 @@ public final class PreparedStatement implements AutoCloseable {
                     settings.database(),
                     settings.sqlMode().withStrictnessOf(current.sqlMode()),
                     settings.collation(),
-                    current.temporarySchema());
+                    current.temporarySchema()).withOffsetTransitions(current.hasOffsetTransitions());
             List<DerivedType> newDerivedTypes = parameters.length == 0
                     ? List.of()
                     : getUntypedPlan(planningSettings, cache, request).derivedTypes();

@@ -114,6 +114,11 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     @Override
+    public boolean hasOffsetTransitions() {
+        return settings.hasOffsetTransitions();
+    }
+
+    @Override
     public CharacterSet getDatabaseCharacterSet() {
         dependsOnVariables = true;
         return request.state().getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_DATABASE);

@@ -16,7 +16,8 @@ public record PlanningSettings(
         SqlMode sqlMode,
         ParserOptions parserOptions,
         Collation collation,
-        TemporarySchema temporarySchema) {
+        TemporarySchema temporarySchema,
+        boolean hasOffsetTransitions) {
     /** Equal settings become one object, so that a plan cache hit compares them by identity. */
     private static final Interner<PlanningSettings> INTERNER = Interners.newWeakInterner();
 
@@ -25,16 +26,21 @@ public record PlanningSettings(
                 database,
                 variables.getSqlMode(),
                 variables.getCollation(SystemVariable.COLLATION_CONNECTION),
-                temporarySchema);
+                temporarySchema).withOffsetTransitions(!variables.getStatementSettings().timeZone().getRules().isFixedOffset());
     }
 
     public static PlanningSettings of(
             @Nullable String database, SqlMode mode, Collation collation, TemporarySchema temporarySchema) {
         ParserOptions options = ParserOptions.ofModes(mode::contains);
-        return INTERNER.intern(new PlanningSettings(database, mode, options, collation, temporarySchema));
+        return INTERNER.intern(new PlanningSettings(database, mode, options, collation, temporarySchema, false));
     }
 
     public PlanningSettings withTemporarySchema(TemporarySchema schema) {
-        return INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, schema));
+        return INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, schema, hasOffsetTransitions));
+    }
+
+    /** {@code hasTransitions} is whether the session's time zone has several offsets. */
+    public PlanningSettings withOffsetTransitions(boolean hasTransitions) {
+        return hasTransitions == hasOffsetTransitions ? this : INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, temporarySchema, hasTransitions));
     }
 }

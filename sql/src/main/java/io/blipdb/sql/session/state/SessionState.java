@@ -79,7 +79,7 @@ public final class SessionState {
         return planningSettings;
     }
 
-    /** Must follow a change of {@code sql_mode} or of the connection's collation. */
+    /** Must follow a change of {@code sql_mode}, {@code time_zone} or the connection's collation. */
     public void invalidatePlanningSettings() {
         planningSettings = null;
     }
