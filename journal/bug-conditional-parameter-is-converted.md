@@ -1,6 +1,6 @@
 # A parameter of a conditional is converted where MySQL keeps it
 
-**Found by** an independent test of the fixes of queries. **Open.**
+**Found by** an independent test of the fixes of queries. **Partly fixed.**
 
 **Symptom.** `SELECT IF(id = 1, ?, details)` returns `'[1,2]'` as `[1, 2]`, as do `COALESCE` and `GREATEST`. `FORMAT(IF(id = 1, ?, sold_on), 2)` with 5 is NULL, not `5.00`, and so is such a length of `LEFT`.
 `CAST` to text pads `'2'` beside a DECIMAL, and `DATE_FORMAT` loses a date beside a TIME. Release 0.2.0 agreed with MySQL.
@@ -8,7 +8,14 @@
 **Cause.** `ParameterConversions` converts the parameter to the type of the other branch. MySQL does so only if the reader of the conditional asks for that type.
 The [exceptions](bug-text-parameter-of-conditional-is-converted.md) do not cover these readers.
 
-**Not fixed.** No fix was tried. The conversions stay, because commoner statements such as [`COALESCE(?, day)`](bug-number-parameter-beside-date-is-text.md) need them.
+**Fix.** A `DeferredValue` keeps the client's value. If `IF` or `CASE` of a temporal type is read as a number, or as the other of date and time, that value is converted
+directly where it is invalid for the derived type, or a number read as a number. `CAST` to text keeps the branch's scale. `GREATEST`, `LEAST` and `LIKE` keep JSON text.
 
-**Tests.** `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged`, `numberParameterBesideADateStaysANumberForANumericArgument` and
-`parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
+**Rejected.** Always converting the client's value: `IF(c, ?, day) + 0` with `'2024-01-07'` gave 2024, where MySQL gives 20240107.
+
+**Still open.** JSON text is normalized in a select item and in `LENGTH`. Keeping it as text would report the item as a string, which drivers do not parse as JSON.
+`COALESCE` and the operand of `BETWEEN` still pass through the derived type.
+
+**Tests.** `ParameterComparisonTest`. For the open cases, `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged` and `parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
+
+**Cost.** Such a parameter is parsed once more. Speed was not measured.

@@ -1,9 +1,15 @@
 # A later SET NAMES binary changes the collation of a parameter
 
-**Found by** an independent test of parameters. **Open.**
+**Found by** an independent test of parameters.
 
 **Symptom.** If `SET NAMES binary` follows the preparation of `SELECT ? = 'A'`, the value `'a'` gives 0, where MySQL gives 1. Release 0.2.0 does the same in the binary protocol, but gave 1 for `EXECUTE`.
 
-**Cause.** `PreparedStatement.getParameterCollation` uses the current connection collation if its character set has changed. MySQL keeps the type that it derived at the preparation. No fix was tried.
+**Cause.** `PreparedStatement.getParameterCollation` used the current connection collation if its character set had changed. MySQL keeps the type that it derived at the preparation.
 
-**Test.** `SqlKnownIssuesTest.parameterKeepsTheCollationOfItsPrepare`.
+**Fix.** A text parameter has the collation of the preparation, unless that is `binary`.
+
+**Still open** is `binary_parameter_is_compared_as_bytes`: a value that arrives as bytes, as each does in the binary protocol under `SET NAMES binary`, stays a binary string. No fix was tried.
+
+**Tests.** `ParameterComparisonTest.parameterKeepsTheCollationOfItsPrepare`, `SqlKnownIssuesTest.binaryParameterTakesTheCollationOfALiteral`.
+
+**Cost.** None expected.

@@ -10,6 +10,6 @@
 
 **Tests.** `QueryComparisonTest.emptyParameterOfAnOptionalFilterIsNotConverted`, `invalidOperandOfADisjunctionFailsOnlyIfARowEvaluatesIt`.
 
-**Cost.** Such a statement scans, and may lock, the wider range. A query still gets a warning for the conversion, where MySQL has none.
+**Cost.** Such a statement scans, and may lock, the wider range.
 
-What remains is the [known issue](../README.md#known-issues) `optional_filter_gives_warning`.
+A query got [a warning](bug-optional-filter-gives-warning.md) for the same conversion.

@@ -46,6 +46,24 @@ public final class CaseSelection implements Expression {
         return new CaseSelection(target, conditions, results);
     }
 
+    public boolean hasPlaceholderResult() {
+        return results.stream()
+                .anyMatch(result -> (result instanceof ParameterValue parameter && parameter.isPlaceholder())
+                        || (result instanceof CaseSelection nested && nested.hasPlaceholderResult()));
+    }
+
+    /** Converts each result directly to {@code target}, so that a placeholder need not be a value of this type. */
+    CaseSelection convertPlaceholders(SqlType target) {
+        return new CaseSelection(
+                target,
+                conditions,
+                results.stream()
+                        .map(result -> result instanceof ParameterValue parameter && parameter.isPlaceholder()
+                                ? parameter.convertOriginal(target)
+                                : result)
+                        .toList());
+    }
+
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         int index = 0;

@@ -44,6 +44,12 @@ public final class Coercions {
             // MySQL converts the selected branch directly, so a number keeps its scale and all its digits.
             return selection.convertResults(target);
         }
+        if (operand instanceof CaseSelection selection
+                && source.isTemporal()
+                && (target.isNumeric() || (target.isTemporal() && target.hasDate() != source.hasDate()))
+                && selection.hasPlaceholderResult()) {
+            return selection.convertPlaceholders(target);
+        }
         if (operand instanceof TemporalText temporal && target.isNumeric()) {
             return coerceTo(temporal.removeSeparators(), target);
         }

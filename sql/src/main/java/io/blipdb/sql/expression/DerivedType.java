@@ -1,6 +1,7 @@
 package io.blipdb.sql.expression;
 
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 
 /**
  * The type that a placeholder takes from its context in the statement, and how that context uses its value.
@@ -13,6 +14,9 @@ public record DerivedType(SqlType type, Usage usage, boolean needsUnsignedRange)
 
     /** Returns the type that PREPARE reports. Connector/J sends a negative number for an unsigned one as a large number. */
     public SqlType getReportedType() {
+        if (needsUnsignedRange && type.kind() == TypeKind.DECIMAL) {
+            return SqlType.BIGINT_UNSIGNED;
+        }
         return type.unsigned() && !needsUnsignedRange ? type.withUnsigned(false) : type;
     }
 

@@ -105,7 +105,7 @@ public final class ParameterDerivation {
         return placeholders;
     }
 
-    /** A function that returns text reads its arguments as text. */
+    /** LIKE and the functions that return text read their arguments as text. */
     private void markTextArguments(ExpressionNode call, Function<ExpressionNode, SqlType> typeResolver) {
         Map<Integer, Predicate<SqlType>> placeholders = new HashMap<>();
         for (ExpressionNode argument : ExpressionNodes.getChildren(call)) {
@@ -114,15 +114,25 @@ public final class ParameterDerivation {
                         findResultPlaceholders(argument, type -> type.isNumeric() || type.kind() == TypeKind.JSON));
             }
         }
-        if (!placeholders.isEmpty() && typeResolver.apply(call).isString()) {
+        if (!placeholders.isEmpty()
+                && (call instanceof ExpressionNode.Like
+                        || typeResolver.apply(call).isString())) {
             textResultTypesByIndex.putAll(placeholders);
         }
     }
 
     /** Derives the types of the placeholders on which the type of {@code node} depends, unless it has a type already. */
     public void deriveFromContext(ExpressionNode node, SqlType contextType, Usage usage) {
+        deriveFromContext(
+                node,
+                contextType,
+                usage,
+                node instanceof ExpressionNode.Parameter && usage != Usage.OPERAND && exceedsSignedRange(contextType));
+    }
+
+    private void deriveFromContext(ExpressionNode node, SqlType contextType, Usage usage, boolean needsUnsignedRange) {
         if (isEnabled() && contextType.kind() != TypeKind.NULL && isUntyped(node)) {
-            propagateType(node, contextType, usage);
+            propagateType(node, contextType, usage, needsUnsignedRange);
         }
     }
 
@@ -161,10 +171,15 @@ public final class ParameterDerivation {
         }
         List<ExpressionNode> operands = listResultOperands(node);
         if (!isUntyped(node) && operands.stream().anyMatch(this::isUntyped)) {
-            SqlType type = getOperandType(node, unifyTypedOperands(operands, typeResolver));
-            operands.forEach(operand -> deriveFromContext(operand, type, Usage.OPERAND));
+            List<SqlType> knownTypes = listKnownTypes(operands, typeResolver);
+            SqlType type = getOperandType(node, unifyTypes(knownTypes));
+            boolean needsUnsignedRange = !isNumericOperation(node) && isFirstUnsigned(knownTypes);
+            // GREATEST and LEAST compare and return documents as text.
+            Usage usage = type.kind() == TypeKind.JSON && isExtremum(node) ? Usage.TEXT_RESULT : Usage.OPERAND;
+            operands.forEach(operand -> deriveFromContext(operand, type, usage, needsUnsignedRange));
         }
         if (node instanceof ExpressionNode.Cast
+                || node instanceof ExpressionNode.Like
                 || (operands.isEmpty()
                         && node instanceof ExpressionNode.FunctionCall call
                         && !getSignature(call).startsWith("json_"))) {
@@ -207,27 +222,43 @@ public final class ParameterDerivation {
                 deriveCompared(rows.stream().map(row -> row.get(columnIndex)).toList(), usage, typeResolver);
             }
         } else if (operands.stream().anyMatch(this::isUntyped)) {
-            SqlType type = unifyTypedOperands(operands, typeResolver);
-            operands.forEach(operand -> deriveFromContext(operand, type, usage));
+            List<SqlType> knownTypes = listKnownTypes(operands, typeResolver);
+            SqlType type = unifyTypes(knownTypes);
+            operands.forEach(operand -> deriveFromContext(operand, type, usage, isFirstUnsigned(knownTypes)));
         }
     }
 
-    private SqlType unifyTypedOperands(List<ExpressionNode> operands, Function<ExpressionNode, SqlType> typeResolver) {
+    private List<SqlType> listKnownTypes(
+            List<ExpressionNode> operands, Function<ExpressionNode, SqlType> typeResolver) {
         return operands.stream()
                 .filter(operand -> !isUntyped(operand))
                 .map(typeResolver)
-                .reduce(SqlType.NULL, CommonTypes::unify);
+                .toList();
     }
 
-    private void propagateType(ExpressionNode node, SqlType type, Usage usage) {
+    private static SqlType unifyTypes(List<SqlType> knownTypes) {
+        return knownTypes.stream().reduce(SqlType.NULL, CommonTypes::unify);
+    }
+
+    /** MySQL reports the signedness of the first operand that has a type. */
+    private static boolean isFirstUnsigned(List<SqlType> knownTypes) {
+        return !knownTypes.isEmpty() && exceedsSignedRange(knownTypes.getFirst());
+    }
+
+    private static boolean exceedsSignedRange(SqlType type) {
+        return type.unsigned()
+                && (type.kind() == TypeKind.BIGINT || (type.kind() == TypeKind.BIT && type.length() == Long.SIZE));
+    }
+
+    private void propagateType(ExpressionNode node, SqlType type, Usage usage, boolean needsUnsignedRange) {
         if (node instanceof ExpressionNode.Parameter parameter) {
-            boolean has64Bits =
-                    type.kind() == TypeKind.BIGINT || (type.kind() == TypeKind.BIT && type.length() == Long.SIZE);
-            types[parameter.index()] =
-                    new DerivedType(widenType(type), usage, type.unsigned() && has64Bits && usage != Usage.OPERAND);
+            types[parameter.index()] = new DerivedType(widenType(type), usage, needsUnsignedRange);
         }
-        for (ExpressionNode operand : listResultOperands(node)) {
-            propagateType(operand, getOperandType(node, type), Usage.OPERAND);
+        List<ExpressionNode> operands = listResultOperands(node);
+        // MySQL reports a placeholder beside NULL as signed.
+        boolean keepsRange = !isNumericOperation(node) && !operands.contains(ExpressionNode.Literal.NULL);
+        for (ExpressionNode operand : operands) {
+            propagateType(operand, getOperandType(node, type), Usage.OPERAND, needsUnsignedRange && keepsRange);
         }
     }
 
@@ -273,6 +304,11 @@ public final class ParameterDerivation {
                 };
             default -> List.of();
         };
+    }
+
+    private static boolean isExtremum(ExpressionNode node) {
+        return node instanceof ExpressionNode.FunctionCall call
+                && (Ascii.equalsIgnoreCase(call.name(), "greatest") || Ascii.equalsIgnoreCase(call.name(), "least"));
     }
 
     private static boolean isNumericOperation(ExpressionNode node) {

@@ -2,14 +2,14 @@ package io.blipdb.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In Berlin, 02:10 occurred twice on 2024-10-27. */
@@ -72,8 +72,10 @@ class RepeatedHourTest {
             connection.execute("ALTER TABLE sale DROP KEY sold_at, ADD KEY sold_at (" + keyParts + ")");
             for (long epochSecond : List.of(FIRST_SECOND, REPEATED_SECOND, NEXT_DAY_SECOND)) {
                 connection.execute("SET timestamp = " + epochSecond);
-                for (String constant : List.of("'2024-10-27 02:10:00'", "TIMESTAMP '2024-10-27 02:10:00'", "20241027021000")) {
-                    assertThat(connection.query("SELECT id FROM sale WHERE " + condition.replace("?", constant) + " ORDER BY id"))
+                for (String constant :
+                        List.of("'2024-10-27 02:10:00'", "TIMESTAMP '2024-10-27 02:10:00'", "20241027021000")) {
+                    assertThat(connection.query(
+                                    "SELECT id FROM sale WHERE " + condition.replace("?", constant) + " ORDER BY id"))
                             .as("constant %s with KEY (%s) at epoch second %d", constant, keyParts, epochSecond)
                             .containsExactly(expectedIds.split(" ", -1));
                 }
@@ -86,11 +88,13 @@ class RepeatedHourTest {
         insertBothOccurrences();
         connection.execute("SET time_zone = '+01:00'");
         var query = connection.prepare("SELECT id FROM sale WHERE sold_at = ? ORDER BY id");
-        assertThat(connection.executePrepared(query, "2024-10-27 02:10:00").rows()).hasSize(1);
+        assertThat(connection.executePrepared(query, "2024-10-27 02:10:00").rows())
+                .hasSize(1);
 
         connection.execute("SET time_zone = 'Europe/Berlin'");
 
-        assertThat(connection.executePrepared(query, "2024-10-27 02:10:00").rows()).hasSize(2);
+        assertThat(connection.executePrepared(query, "2024-10-27 02:10:00").rows())
+                .hasSize(2);
     }
 
     @Test
@@ -98,7 +102,8 @@ class RepeatedHourTest {
         insertBothOccurrences();
         connection.execute("SET timestamp = " + FIRST_SECOND);
 
-        assertThat(connection.query("SELECT id FROM sale WHERE sold_at <= NOW() ORDER BY id")).containsExactly("5", "6", "7");
+        assertThat(connection.query("SELECT id FROM sale WHERE sold_at <= NOW() ORDER BY id"))
+                .containsExactly("5", "6", "7");
     }
 
     @ParameterizedTest

@@ -108,9 +108,9 @@ class SqlKnownIssuesTest {
     @ExpectedFailure(issue = "optional_filter_gives_warning", message = "MySQL: \\[0], BlipDB: \\[[1-9]")
     void operandThatNoRowEvaluatesGivesNoWarning() throws Exception {
         servers.assertSameResult(ENTRIES + """
-                PREPARE search FROM "SELECT id FROM event WHERE ? = '' OR id = ?";
+                PREPARE search FROM "SELECT id FROM entry WHERE ? = '' OR id = ? OR event_id = ?";
                 SET @filter = '';
-                EXECUTE search USING @filter, @filter;
+                EXECUTE search USING @filter, @filter, @filter;
                 SHOW COUNT(*) WARNINGS""");
     }
 
@@ -147,7 +147,7 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hash IN (?, 1)", "hash BETWEEN 0 AND ?", "hash = COALESCE(?, hash)"})
+    @ValueSource(strings = {"hash MOD ? = 0"})
     @ExpectedFailure(issue = "large_unsigned_parameter_is_negative", message = "MySQL: 1, BlipDB: 0")
     void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
         servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
@@ -165,12 +165,20 @@ class SqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "later_set_names_changes_parameter_collation", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void parameterKeepsTheCollationOfItsPrepare() throws Exception {
+    @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
+    void castToTextKeepsTheScaleOfTheSelectedBranch() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
+                INSERT INTO sale VALUES (1, 1);
+                SELECT CAST(IF(id = 1, 2, price) AS CHAR) FROM sale""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "binary_parameter_is_compared_as_bytes", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void binaryParameterTakesTheCollationOfALiteral() throws Exception {
         servers.assertSameResult("""
                 PREPARE comparison FROM 'SELECT ? = ''A''';
-                SET @letter = 'a';
-                SET NAMES binary;
+                SET @letter = _binary 'a';
                 EXECUTE comparison USING @letter""");
     }
 
@@ -203,7 +211,7 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"IF(id = 1, ?, details)", "COALESCE(?, details)", "GREATEST(?, details)"})
+    @ValueSource(strings = {"IF(id = 1, ?, details)", "COALESCE(?, details)"})
     @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[\\[1,2]], BlipDB: \\[\\[1, 2]]")
     void textParameterBesideJsonIsSelectedUnchanged(String expression) throws Exception {
         servers.assertSameResult("""
@@ -215,28 +223,12 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"FORMAT(IF(id = 1, ?, sold_on), 2)", "LEFT(''abcdef'', IF(id = 1, ?, sold_on))"})
-    @ExpectedFailure(
-            issue = "conditional_parameter_is_converted",
-            message = "MySQL: \\[(5.00|abcde)], BlipDB: \\[null]")
-    void numberParameterBesideADateStaysANumberForANumericArgument(String expression) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, sold_on DATE);
-                INSERT INTO sale VALUES (1, '2024-01-05');
-                PREPARE query FROM 'SELECT %s FROM sale';
-                SET @number = 5;
-                EXECUTE query USING @number""".formatted(expression));
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
-                "SET @value = '2'; PREPARE query FROM 'SELECT CAST(IF(id = 1, ?, price) AS CHAR) FROM sale'",
-                "SET @value = 20240105; PREPARE query FROM 'SELECT DATE_FORMAT(IF(id = 1, ?, sold_at), ''%Y'') FROM sale'"
+                "SET @value = 20240105; PREPARE query FROM 'SELECT COALESCE(?, TIMESTAMP(''2024-01-01'', sold_at)) = 20240105 FROM sale'",
+                "SET @value = 20240105; PREPARE query FROM 'SELECT IF(id = 1, ?, sold_at) BETWEEN 1 AND 20240106 FROM sale'"
             })
-    @ExpectedFailure(
-            issue = "conditional_parameter_is_converted",
-            message = "MySQL: \\[(2|2024)], BlipDB: \\[(2.00|null)]")
+    @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[1], BlipDB: \\[(0|null)]")
     void parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader(String preparation) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE sale (id INT, price DECIMAL(8, 2), sold_at TIME);

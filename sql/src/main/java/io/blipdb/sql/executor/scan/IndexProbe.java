@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.scan;
 
-import java.util.List;
-import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
@@ -16,6 +14,7 @@ import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.NumericConversions;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the operand of {@code column <operator> operand} into a stored value, from which to build a key. */
@@ -33,7 +33,8 @@ public final class IndexProbe {
      * @param operandOrder zero if the operand equals {@code value}, negative if it is less, positive if it is greater
      * @param repeatedTime both occurrences, if the operand is a local time whose first occurrence is {@code value}
      */
-    public record Bound(Object value, int operandOrder, @Nullable RepeatedTime repeatedTime) {
+    public record Bound(
+            Object value, int operandOrder, @Nullable RepeatedTime repeatedTime) {
         Bound(Object value, int operandOrder) {
             this(value, operandOrder, null);
         }

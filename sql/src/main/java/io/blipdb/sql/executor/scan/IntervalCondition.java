@@ -2,13 +2,13 @@ package io.blipdb.sql.executor.scan;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.LikePattern;
 import io.blipdb.sql.type.codec.KeyPart;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,10 @@ public abstract sealed class IntervalCondition implements KeyCondition {
     /** Returns whether this is IS NOT NULL. */
     public boolean rejectsOnlyNull() {
         return this instanceof NotNull;
+    }
+
+    boolean isGuard() {
+        return this instanceof Guard;
     }
 
     /** Returns the number of values that split the interval. */
@@ -118,7 +122,8 @@ public abstract sealed class IntervalCondition implements KeyCondition {
                 StatementContext context,
                 List<KeyRange> excluded) {
             IndexProbe.Bound bound = probe.canBeRepeatedTime() ? probe.evaluate(frame, context) : null;
-            if (bound == null || !(bound.repeatedTime() instanceof RepeatedTime repeated)) {
+            RepeatedTime repeated = bound == null ? null : bound.repeatedTime();
+            if (bound == null || repeated == null) {
                 return;
             }
             Object limit = isLower ? repeated.second() : repeated.first();
@@ -161,11 +166,13 @@ public abstract sealed class IntervalCondition implements KeyCondition {
                 if (bound == null) {
                     excluded.add(KeyRange.ofPrefix(prefix, false));
                 } else if (part.hasExactRanges()) {
-for (Object value : bound.listEqualValues()) {
-                    excluded.add(KeyRange.ofPrefix(
-                            KeyRange.continueKey(prefix)
-                                    .writeValue(part, value).toByteArray(), false));
-}
+                    for (Object value : bound.listEqualValues()) {
+                        excluded.add(KeyRange.ofPrefix(
+                                KeyRange.continueKey(prefix)
+                                        .writeValue(part, value)
+                                        .toByteArray(),
+                                false));
+                    }
                 }
             }
         }

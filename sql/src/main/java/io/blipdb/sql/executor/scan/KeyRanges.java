@@ -7,6 +7,7 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.type.codec.KeyPart;
 import io.blipdb.sql.type.codec.KeyWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,27 @@ public record KeyRanges(
     /** Bounds the cross product of IN and OR lists. Beyond it, the remaining columns are left to the filter. */
     private static final int MAXIMUM_COMBINATION_COUNT = 100_000;
 
+    public KeyRanges {
+        // A guard that holds makes it unnecessary to evaluate the patterns that follow it.
+        patterns = patterns.stream()
+                .sorted(Comparator.comparing(pattern -> !pattern.isGuardedPrefix()))
+                .toList();
+    }
+
     /** Conditions on the leading parts of the index, one each, and then {@code intervals} on the next part. */
     public record Pattern(List<PointCondition> points, List<IntervalCondition> intervals) {
         public boolean isEmpty() {
             return points.isEmpty() && intervals.isEmpty();
+        }
+
+        /** Returns whether this pattern selects either no key or all keys that its {@code points} admit. */
+        private boolean isGuardedPrefix() {
+            return intervals.size() == 1 && intervals.getFirst().isGuard();
+        }
+
+        private boolean startsWith(List<PointCondition> leadingPoints) {
+            return points.size() >= leadingPoints.size()
+                    && points.subList(0, leadingPoints.size()).equals(leadingPoints);
         }
 
         /** Like {@link #estimateRangeCount}, after the excluded values have split the ranges. */
@@ -94,11 +112,21 @@ public record KeyRanges(
      */
     List<KeyRange> computeRanges(boolean splitsShortRanges, @Nullable Object[] frame, StatementContext context) {
         List<KeyRange> ranges = new ArrayList<>(1);
+        List<PointCondition> coveredPoints = null;
         for (int index = 0; index < patterns.size(); index++) {
+            Pattern pattern = patterns.get(index);
+            if (coveredPoints != null && pattern.startsWith(coveredPoints)) {
+                // It adds no key, and converting its operands could give warnings that no row causes.
+                continue;
+            }
+            int previousCount = ranges.size();
             // The leading equalities, which are usually all conditions, extend one key in place.
             KeyWriter commonPrefix = new KeyWriter().writeInt(keyspaceId);
             try {
-                addRanges(patterns.get(index), commonPrefix, splitsShortRanges, frame, context, ranges);
+                addRanges(pattern, commonPrefix, splitsShortRanges, frame, context, ranges);
+                if (pattern.isGuardedPrefix() && ranges.size() > previousCount) {
+                    coveredPoints = pattern.points;
+                }
             } catch (SqlException error) {
                 if (!isAlternative || error.isTransient()) {
                     throw error;

@@ -71,7 +71,7 @@ public sealed interface PointCondition extends KeyCondition {
         public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
             IndexProbe.Bound bound = probe == null ? null : probe.evaluate(frame, context);
             if (bound != null && bound.repeatedTime() != null) {
-                return new ArrayList<>(bound.listEqualValues());
+                return Collections.<@Nullable Object>unmodifiableList(bound.listEqualValues());
             }
             return Collections.<@Nullable Object>singletonList(bound == null ? null : bound.value());
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -64,10 +65,18 @@ public final class Casts {
                 derivation.apply(
                         Operand.asDouble(operand),
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
-            case STRING ->
-                derivation.apply(
-                        Operand.asValue(operand),
-                        (value, context) -> toCharacters(value, operand.type(), target, hasLength, context));
+            case STRING -> {
+                // The selected branch keeps its own scale. Stored expressions, which have no placeholder, must not
+                // change.
+                Expression source = operand instanceof CaseSelection selection
+                                && selection.hasPlaceholderResult()
+                                && operand.type().isNumeric()
+                        ? Coercions.coerceTo(operand, target)
+                        : operand;
+                yield derivation.apply(
+                        Operand.asValue(source),
+                        (value, context) -> toCharacters(value, source.type(), target, hasLength, context));
+            }
             case BINARY ->
                 derivation.apply(
                         Operand.asBytes(operand),

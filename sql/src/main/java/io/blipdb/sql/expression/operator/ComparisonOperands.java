@@ -1,7 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import java.time.Instant;
-import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
@@ -19,8 +17,10 @@ import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.IrregularDate;
 import io.blipdb.sql.type.convert.NumericConversions;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Objects;

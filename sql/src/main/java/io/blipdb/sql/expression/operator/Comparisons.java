@@ -1,6 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
@@ -12,6 +11,7 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +28,9 @@ public final class Comparisons {
         Expression second = ComparisonOperands.convertOperand(right, left, type);
         Comparator<Object> order = areIntegers
                 ? getIntegerOrder(left.type().unsigned(), right.type().unsigned())
-                : type.kind() == TypeKind.TIMESTAMP ? RepeatedTime::compareTimestamps : (leftValue, rightValue) -> Values.compare(type, leftValue, rightValue);
+                : type.kind() == TypeKind.TIMESTAMP
+                        ? RepeatedTime::compareTimestamps
+                        : (leftValue, rightValue) -> Values.compare(type, leftValue, rightValue);
         if (operator == ComparisonOperator.NULL_SAFE_EQUAL) {
             return createNullSafeEqual(first, second, order);
         }

@@ -1,6 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.type.convert.RepeatedTime;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -11,6 +10,7 @@ import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.RepeatedTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.type.TypeKind;
 import com.google.common.base.Suppliers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -26,6 +25,7 @@ import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -164,7 +164,11 @@ public final class SubqueryPlanner {
             }
         }
         return HashLookup.of(
-                Filter.of(retainedSource.get(), filters), buildValues, probeValues, FrameSlots.ofColumns(List.of()), state.allocateSlot());
+                Filter.of(retainedSource.get(), filters),
+                buildValues,
+                probeValues,
+                FrameSlots.ofColumns(List.of()),
+                state.allocateSlot());
     }
 
     private List<Restriction> restrictToOperands(List<Expression> operands) {

@@ -252,7 +252,7 @@ final class RestrictionBinder {
             }
             List<IndexProbe> probes = InLists.prepareValues(column, values).stream()
                     .flatMap(value -> Stream.ofNullable(IndexProbe.create(type, value, true)))
-.map(this::adaptToTimeZone)
+                    .map(this::adaptToTimeZone)
                     .toList();
             return probes.size() == in.values().size()
                     ? Optional.of(
@@ -287,7 +287,8 @@ final class RestrictionBinder {
     }
 
     private Optional<IndexProbe> createProbe(SqlType columnType, ExpressionNode operand, boolean isEquality) {
-        return Optional.ofNullable(IndexProbe.create(columnType, scope.bindExpression(operand), isEquality)).map(this::adaptToTimeZone);
+        return Optional.ofNullable(IndexProbe.create(columnType, scope.bindExpression(operand), isEquality))
+                .map(this::adaptToTimeZone);
     }
 
     private IndexProbe adaptToTimeZone(IndexProbe probe) {

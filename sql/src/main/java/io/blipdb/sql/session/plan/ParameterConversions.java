@@ -8,6 +8,7 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
@@ -16,10 +17,13 @@ import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.IrregularDate;
 import io.blipdb.sql.type.convert.NumericPrefix;
 import io.blipdb.sql.type.convert.TemporalParser;
+import io.blipdb.sql.type.convert.TextFormat;
 import io.blipdb.sql.type.json.JsonReader;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 
 /** Converts parameters to their derived types. As in MySQL, a string is converted, and a number stays a number unless it stands for a date or time. */
 final class ParameterConversions {
@@ -84,7 +88,11 @@ final class ParameterConversions {
             return number;
         }
         SqlType source = Values.inferType(number, Collation.BINARY);
-        return new DeferredValue(target, context -> Conversions.convert(number, source, target, context));
+        return new DeferredValue(
+                target,
+                context -> Conversions.convert(number, source, target, context),
+                number,
+                isValidTemporal(TextFormat.formatValue(source, number, ZoneOffset.UTC), type));
     }
 
     /** An unsigned integer above 2^63 - 1 arrives as a decimal too. As a row count it means all rows. */
@@ -166,7 +174,22 @@ final class ParameterConversions {
         SqlType target = type.kind() == TypeKind.TIMESTAMP || (type.kind() == TypeKind.DATE && hasTime(text))
                 ? SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE)
                 : type;
-        return new DeferredValue(target, context -> Conversions.convert(text, SqlType.LONGTEXT, target, context));
+        return new DeferredValue(
+                target,
+                context -> Conversions.convert(text, SqlType.LONGTEXT, target, context),
+                text,
+                !type.isTemporal() || isValidTemporal(text, type));
+    }
+
+    private static boolean isValidTemporal(String text, SqlType type) {
+        if (type.hasDate()) {
+            return !isInvalidDate(text);
+        }
+        TemporalParser.Result<Duration> time = TemporalParser.parseTime(text, ZoneOffset.UTC);
+        return time != null
+                && !time.isTruncated()
+                && !TemporalParser.isDateTime(text)
+                && time.value().abs().compareTo(Temporals.MAX_TIME) <= 0;
     }
 
     private static boolean isInvalidDate(String text) {

@@ -20,8 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A prepared statement of one session. It keeps the default database, the collation of its literals and, except for
- * strictness, the SQL mode under which it was prepared. It is planned once without values, which derives the types of
+ * A prepared statement of one session. It keeps the default database, the collation of its literals and parameters and,
+ * except for strictness, the SQL mode under which it was prepared. It is planned once without values, which derives the types of
  * its placeholders, and then once per combination of the converted values' types.
  */
 public final class PreparedStatement implements AutoCloseable {
@@ -127,11 +127,9 @@ public final class PreparedStatement implements AutoCloseable {
                 request);
     }
 
-    /** Collations of one character set would conflict between a parameter and a literal, so the literals' is kept. */
+    /** A parameter has the collation of the literals. If those are binary, it has the bytes of the current character set. */
     private Collation getParameterCollation(PlanningSettings current) {
-        return current.collation().getCharacterSet() == settings.collation().getCharacterSet()
-                ? settings.collation()
-                : current.collation();
+        return settings.collation() == Collation.BINARY ? current.collation() : settings.collation();
     }
 
     private final class Execution implements StatementSource {
@@ -168,10 +166,11 @@ public final class PreparedStatement implements AutoCloseable {
                 }
             }
             PlanningSettings planningSettings = PlanningSettings.of(
-                    settings.database(),
-                    settings.sqlMode().withStrictnessOf(current.sqlMode()),
-                    settings.collation(),
-                    current.temporarySchema()).withOffsetTransitions(current.hasOffsetTransitions());
+                            settings.database(),
+                            settings.sqlMode().withStrictnessOf(current.sqlMode()),
+                            settings.collation(),
+                            current.temporarySchema())
+                    .withOffsetTransitions(current.hasOffsetTransitions());
             List<DerivedType> newDerivedTypes = parameters.length == 0
                     ? List.of()
                     : getUntypedPlan(planningSettings, cache, request).derivedTypes();

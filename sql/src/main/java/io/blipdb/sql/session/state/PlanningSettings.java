@@ -23,10 +23,12 @@ public record PlanningSettings(
 
     static PlanningSettings of(@Nullable String database, SystemVariables variables, TemporarySchema temporarySchema) {
         return of(
-                database,
-                variables.getSqlMode(),
-                variables.getCollation(SystemVariable.COLLATION_CONNECTION),
-                temporarySchema).withOffsetTransitions(!variables.getStatementSettings().timeZone().getRules().isFixedOffset());
+                        database,
+                        variables.getSqlMode(),
+                        variables.getCollation(SystemVariable.COLLATION_CONNECTION),
+                        temporarySchema)
+                .withOffsetTransitions(
+                        !variables.getStatementSettings().timeZone().getRules().isFixedOffset());
     }
 
     public static PlanningSettings of(
@@ -36,11 +38,15 @@ public record PlanningSettings(
     }
 
     public PlanningSettings withTemporarySchema(TemporarySchema schema) {
-        return INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, schema, hasOffsetTransitions));
+        return INTERNER.intern(
+                new PlanningSettings(database, sqlMode, parserOptions, collation, schema, hasOffsetTransitions));
     }
 
     /** {@code hasTransitions} is whether the session's time zone has several offsets. */
     public PlanningSettings withOffsetTransitions(boolean hasTransitions) {
-        return hasTransitions == hasOffsetTransitions ? this : INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, temporarySchema, hasTransitions));
+        return hasTransitions == hasOffsetTransitions
+                ? this
+                : INTERNER.intern(new PlanningSettings(
+                        database, sqlMode, parserOptions, collation, temporarySchema, hasTransitions));
     }
 }

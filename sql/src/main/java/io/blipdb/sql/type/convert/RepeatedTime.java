@@ -60,7 +60,8 @@ public record RepeatedTime(Instant first, Instant transition, Instant second) {
     }
 
     public RepeatedTime truncateToMicros() {
-        return new RepeatedTime(first.truncatedTo(ChronoUnit.MICROS), transition, second.truncatedTo(ChronoUnit.MICROS));
+        return new RepeatedTime(
+                first.truncatedTo(ChronoUnit.MICROS), transition, second.truncatedTo(ChronoUnit.MICROS));
     }
 
     private Instant getOccurrenceFor(Instant instant) {

@@ -1,0 +1,91 @@
+package io.blipdb.testkit.differential;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the conversions of prepared statements' parameters with those of a real MySQL 8.4. */
+@Timeout(300)
+class ParameterComparisonTest {
+    private static final String EVENTS = "CREATE TABLE event (id INT PRIMARY KEY); INSERT INTO event VALUES (1), (2); ";
+
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FORMAT(IF(id = 1, ?, sold_on), 2)", "LEFT(''abcdef'', IF(id = 1, ?, sold_on))"})
+    void numberParameterBesideADateStaysANumberForANumericArgument(String expression) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, sold_on DATE);
+                INSERT INTO sale VALUES (1, '2024-01-05');
+                PREPARE query FROM 'SELECT %s FROM sale';
+                SET @number = 5;
+                EXECUTE query USING @number""".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET @value = '2'; PREPARE query FROM 'SELECT CAST(IF(id = 1, ?, price) AS CHAR) FROM sale'",
+                "SET @value = 20240105; PREPARE query FROM 'SELECT DATE_FORMAT(IF(id = 1, ?, sold_at), ''%Y'') FROM sale'",
+                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT YEAR(IF(id = 1, ?, sold_at)) + 0 FROM sale'",
+                "SET @value = '10:20:30'; PREPARE query FROM 'SELECT FORMAT(IF(id = 1, ?, sold_at), 0) FROM sale'",
+                "SET @value = 20240105; PREPARE query FROM 'SELECT FORMAT(IF(id = 2, ?, sold_at), 0) FROM sale'",
+                "SET @value = '[1,2]'; PREPARE query FROM 'SELECT CONCAT(GREATEST(?, CAST(id AS JSON))) FROM sale'",
+                "SET @value = '[1,2]'; PREPARE query FROM 'SELECT COALESCE(?, CAST(id AS JSON)) LIKE ''[1,2]'' FROM sale'"
+            })
+    void parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader(String preparation) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(8, 2), sold_at TIME);
+                INSERT INTO sale VALUES (1, 1.50, '10:00:00');
+                %s;
+                EXECUTE query USING @value""".formatted(preparation));
+    }
+
+    @Test
+    void operandThatNoRowEvaluatesGivesNoWarning() throws Exception {
+        servers.assertSameResult(EVENTS + """
+                PREPARE search FROM "SELECT id FROM event WHERE ? = '' OR id = ?";
+                SET @filter = '';
+                EXECUTE search USING @filter, @filter;
+                SHOW COUNT(*) WARNINGS""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hash IN (?, 1)", "hash BETWEEN 0 AND ?", "hash = COALESCE(?, hash)"})
+    void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE document (hash BIGINT UNSIGNED PRIMARY KEY);
+                    INSERT INTO document VALUES (18446744073709551000)""");
+            try (var statement =
+                    session.connection().prepareStatement("SELECT COUNT(*) FROM document WHERE " + condition)) {
+                statement.setObject(1, new BigInteger("18446744073709551000"));
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getString(1) : "no row";
+            }
+        });
+    }
+
+    @Test
+    void parameterKeepsTheCollationOfItsPrepare() throws Exception {
+        servers.assertSameResult("""
+                PREPARE comparison FROM 'SELECT ? = ''A''';
+                SET @letter = 'a';
+                SET NAMES binary;
+                EXECUTE comparison USING @letter""");
+    }
+}
