@@ -29,7 +29,8 @@ final class ConnectionTimeouts {
     }
 
     void countSecond() {
-        inactiveSeconds++;
+        boolean isWaitingForClient = !transport.isWritable() || connection.isWaitingForInput();
+        inactiveSeconds = isWaitingForClient ? inactiveSeconds + 1 : 0;
         unauthenticatedSeconds = connection.isAuthenticated() ? 0 : unauthenticatedSeconds + 1;
         if (isTimedOut()) {
             transport.close();

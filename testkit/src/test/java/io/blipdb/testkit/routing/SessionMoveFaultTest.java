@@ -508,6 +508,26 @@ class SessionMoveFaultTest {
         assertThat(router.tryRequest(client, "COMMIT").errorNumber()).isZero();
     }
 
+    @Test
+    void executionTimeDoesNotCountTowardsTheWriteTimeout() {
+        int nodeId = findClientNodeId();
+        router.executeRequest(client, "SET net_write_timeout = 3; CREATE TEMPORARY TABLE pin (id INT)");
+        SimulatedClient holder = openClientOnAnotherNode(nodeId);
+        router.executeRequest(holder, "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> query = ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, """
+                SELECT id FROM job FOR UPDATE;
+                WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100)
+                SELECT REPEAT('x', 100) FROM n a, n b""");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).requests());
+        router.executeRequest(holder, "COMMIT");
+        cluster.runFor(Duration.ofMillis(1800));
+        resume.run();
+
+        assertThat(router.awaitResponse(query).errorNumber()).as("the query").isZero();
+    }
+
     private CompletableFuture<Response> startBlockedUpdate(SimulatedClient lockHolder) {
         router.executeRequest(lockHolder, "BEGIN; SELECT * FROM test.job FOR UPDATE");
         CompletableFuture<Response> update =
