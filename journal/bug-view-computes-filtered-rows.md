@@ -13,6 +13,10 @@ Sorts and hash tables keep the inputs and the flag, and the NULL row of an outer
 
 **Tests.** `QueryComparisonTest.viewComputesOnlyTheRowsAndColumnsThatAreRead`, the script `guarded-expressions.sql`, and a case of `SpillTest`.
 
-**Cost.** A sort or join buffer above such a view holds the inputs of a column instead of its value. Not measured. A grouped view or a `UNION` still computes all its rows.
+**Cost.** A sort or join buffer above such a view holds the inputs of a column instead of its value. Not measured.
+
+**Grouped views, unions and subquery items** compute their values at once, so they evaluate the enclosing condition first, at the cost of evaluating it twice.
+Before `GROUP BY` or `UNION` that is limited to keys whose equal values are identical: a condition could tell `a` from `A` and split their group.
+The test is `QueryComparisonTest.viewDoesNotComputeARowThatTheQueryExcludes`.
 
 What remains is the [known issue](../README.md#known-issues) `view_fails_on_excluded_row`.

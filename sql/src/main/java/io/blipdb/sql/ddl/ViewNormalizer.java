@@ -2,24 +2,28 @@ package io.blipdb.sql.ddl;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.QueryRewriter;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.planner.query.NameResolutionListener;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the text of a view's query independent of later columns of its tables and of the default database. */
-final class ViewNormalizer extends ViewDescriber {
+final class ViewNormalizer extends ViewDescriber implements NameResolutionListener {
     private final QueryRewriter rewriter;
     private final PlanningContext planning;
     private final Collation collation;
@@ -47,7 +51,30 @@ final class ViewNormalizer extends ViewDescriber {
     public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {
         rewriter.replaceWildcard(
                 wildcard,
-                columns.stream().map(column -> quoteColumn(column, columns)).collect(joining(", ")));
+                columns.stream()
+                        .map(column -> quoteQualifier(column, Lists.transform(columns, TableColumn::table))
+                                + SqlQuoting.quoteIdentifier(column.getName()))
+                        .collect(joining(", ")));
+    }
+
+    @Override
+    public void recordColumn(ColumnReference reference, TableColumn column, List<SourceTable> tables) {
+        // The result of a set operation has no name.
+        if (!column.table().getAlias().isEmpty()) {
+            rewriter.replaceColumn(
+                    reference,
+                    quoteQualifier(column, tables) + SqlQuoting.quoteIdentifier(reference.name()),
+                    SqlQuoting::quoteIdentifier);
+        }
+    }
+
+    @Override
+    public void recordNaturalJoin(TableReference.Join join, List<String> columnNames) {
+        rewriter.replaceNaturalJoin(
+                join,
+                columnNames.isEmpty()
+                        ? "ON (TRUE)"
+                        : columnNames.stream().map(SqlQuoting::quoteIdentifier).collect(joining(", ", "USING (", ")")));
     }
 
     /** Tables of the view's own database stay unqualified, so that a dump can be restored under another name. */
@@ -62,13 +89,12 @@ final class ViewNormalizer extends ViewDescriber {
         }
     }
 
-    private static String quoteColumn(TableColumn column, List<TableColumn> columns) {
+    private static String quoteQualifier(TableColumn column, List<SourceTable> tables) {
         SourceTable table = column.table();
         String database = table.getDatabaseName();
-        boolean isAliasShared = columns.stream()
-                .map(TableColumn::table)
+        boolean isAliasShared = tables.stream()
                 .anyMatch(other -> !other.equals(table) && other.getAlias().equals(table.getAlias()));
         return (isAliasShared && database != null ? SqlQuoting.quoteIdentifier(database) + "." : "")
-                + SqlQuoting.quoteIdentifier(table.getAlias()) + "." + SqlQuoting.quoteIdentifier(column.getName());
+                + SqlQuoting.quoteIdentifier(table.getAlias()) + ".";
     }
 }

@@ -63,6 +63,10 @@ final class NameParser {
     }
 
     static ColumnReference parseColumnReference(TokenCursor tokens) {
+        return tokens.parseTracked(NameParser::parseColumnName);
+    }
+
+    private static ColumnReference parseColumnName(TokenCursor tokens) {
         String first = parseIdentifier(tokens);
         if (!tokens.accept(".")) {
             return new ColumnReference(null, null, first);

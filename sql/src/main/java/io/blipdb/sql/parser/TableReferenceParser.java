@@ -51,6 +51,7 @@ final class TableReferenceParser {
     private static TableReference parseJoins(TokenCursor tokens, TableReference first) {
         TableReference left = first;
         while (true) {
+            int start = tokens.peek().start();
             boolean natural = tokens.accept("NATURAL");
             JoinType type = parseJoinType(tokens);
             if (type == null) {
@@ -60,7 +61,7 @@ final class TableReferenceParser {
                 return left;
             }
             left = natural
-                    ? new Join(type, left, parseFactor(tokens), null, List.of(), true)
+                    ? new Join(type, left, tokens.recordRange(parseFactor(tokens), start), null, List.of(), true)
                     : parseJoin(tokens, type, left);
             tokens.extendChain();
         }

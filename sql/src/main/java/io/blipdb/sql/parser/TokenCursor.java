@@ -236,7 +236,7 @@ final class TokenCursor {
         return reader.getSql().substring(previousEnd, peek().start());
     }
 
-    /** Returns a map that receives the ranges of the select items and table names that are parsed from now on. */
+    /** Returns a map that receives the ranges of the select items, names and natural joins that are parsed from now on. */
     IdentityHashMap<Object, TextRange> trackRanges() {
         nodeRanges = new IdentityHashMap<>();
         return nodeRanges;
@@ -245,7 +245,11 @@ final class TokenCursor {
     /** Applies {@code rule}, and records the range of its result if {@link #trackRanges} was called. */
     <T> T parseTracked(Function<TokenCursor, T> rule) {
         int start = peek().start();
-        T node = rule.apply(this);
+        return recordRange(rule.apply(this), start);
+    }
+
+    /** Records that {@code node} extends from the offset {@code start} to the last consumed token, and returns it. */
+    <T> T recordRange(T node, int start) {
         if (nodeRanges != null) {
             nodeRanges.put(node, new TextRange(start, previousEnd));
         }

@@ -37,6 +37,43 @@ class QueryComparisonTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT id, SUM(remaining - 1) AS result FROM stock GROUP BY id",
+                "SELECT id, remaining - 1 AS result FROM stock UNION ALL SELECT 3, 0",
+                "SELECT id, (SELECT remaining - 1 FROM stock other WHERE other.id = stock.id) AS result FROM stock"
+            })
+    void viewDoesNotComputeARowThatTheQueryExcludes(String viewQuery) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE stock (id INT, remaining BIGINT UNSIGNED);
+                INSERT INTO stock VALUES (1, 5), (2, 0);
+                CREATE VIEW report AS %s;
+                SELECT result FROM report WHERE id + 0 = 1""".formatted(viewQuery));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM seat WHERE NOT EXISTS (SELECT 1 FROM sale WHERE seat_id = id)",
+                "SELECT * FROM sale NATURAL JOIN refund",
+                "SELECT * FROM seat NATURAL LEFT JOIN sale",
+                "SELECT status, SUM(id) FROM seat JOIN sale ON seat_id = id GROUP BY status HAVING SUM(id) > 0",
+                "SELECT `id + price` FROM (SELECT id + price FROM seat, sale) d"
+            })
+    void addedColumnDoesNotChangeAView(String viewQuery) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT, status VARCHAR(9));
+                CREATE TABLE sale (seat_id INT, price INT);
+                CREATE TABLE refund (seat_id INT, amount INT);
+                INSERT INTO seat VALUES (1, 'free'), (3, 'sold');
+                INSERT INTO sale VALUES (3, 50);
+                INSERT INTO refund VALUES (3, 10);
+                CREATE VIEW report AS %s;
+                ALTER TABLE sale ADD id INT, ADD status VARCHAR(9), ADD amount INT;
+                SELECT * FROM report ORDER BY 1""".formatted(viewQuery));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT COUNT(*) FROM customer WHERE name = (SELECT MAX(document->>'$.name') FROM booking)",
                 "SELECT FIRST_VALUE(document->>'$.name') OVER () = name FROM booking, customer"
             })

@@ -92,16 +92,16 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "SELECT id, SUM(remaining - 1) AS result FROM stock GROUP BY id",
-                "SELECT id, remaining - 1 AS result FROM stock UNION ALL SELECT 3, 0",
-                "SELECT id, (SELECT remaining - 1 FROM stock other WHERE other.id = stock.id) AS result FROM stock"
+                "SELECT id, remaining - 1 AS result FROM stock UNION SELECT '3', 0",
+                "SELECT DISTINCT id, remaining - 1 AS result FROM stock"
             })
     @ExpectedFailure(issue = "view_fails_on_excluded_row", message = "MySQL: \\[4], BlipDB: error 1690")
     void viewDoesNotComputeARowThatTheQueryExcludes(String viewQuery) throws Exception {
         servers.assertSameResult("""
-                CREATE TABLE stock (id INT, remaining BIGINT UNSIGNED);
+                CREATE TABLE stock (id VARCHAR(9), remaining BIGINT UNSIGNED);
                 INSERT INTO stock VALUES (1, 5), (2, 0);
                 CREATE VIEW report AS %s;
-                SELECT result FROM report WHERE id + 0 = 1""".formatted(viewQuery));
+                SELECT result FROM report WHERE id = '1'""".formatted(viewQuery));
     }
 
     @Test

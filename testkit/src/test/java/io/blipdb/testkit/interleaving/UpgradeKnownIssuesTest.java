@@ -3,7 +3,15 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +41,37 @@ class UpgradeKnownIssuesTest {
                 CREATE DATABASE shop;
                 CREATE TABLE shop.customer (name VARCHAR(20) PRIMARY KEY);
                 INSERT INTO shop.customer VALUES ('O''Brien')""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "view_columns_rebind", message = "the view's query.*but was: 1052")
+    void addedColumnDoesNotBreakAViewOfAnEarlierRelease() {
+        cluster.executeScript(first, "CREATE TABLE shop.sale (id INT)");
+        var manager = cluster.getTransactionManager(0);
+        var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
+        List<String> names = List.of("name");
+        View unqualified = new View(
+                new QualifiedName("shop", "report"),
+                "SELECT name FROM customer, sale",
+                "shop",
+                names,
+                names,
+                "UNDEFINED",
+                new AccountName("root", "%"),
+                true,
+                null,
+                null);
+        cluster.awaitResult(CompletableFuture.supplyAsync(
+                () -> transactions.executeEdit(editor -> {
+                    editor.putView(unqualified);
+                    return true;
+                }),
+                Thread::startVirtualThread));
+        cluster.executeScript(first, "SELECT * FROM shop.report; ALTER TABLE shop.sale ADD name INT");
+
+        assertThat(tryStatement(first, "SELECT * FROM shop.report").errorNumber())
+                .as("the view's query")
+                .isZero();
     }
 
     @Test

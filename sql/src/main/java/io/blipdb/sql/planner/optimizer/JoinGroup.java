@@ -60,13 +60,14 @@ public record JoinGroup(List<SourceTable> tables, List<JoinGroup> outerJoins, Li
         return slots;
     }
 
-    /** Evaluates an enclosing query's {@code condition} on {@code slots} before the last join, if that is possible. */
-    void addEarlyCondition(Expression condition, BitSet slots) {
+    /** Evaluates an enclosing query's {@code condition} on {@code slots} before the last join, if that is possible.
+     * Without a join it does so only if {@code guardsComputations}, which could fail on a row that the condition excludes. */
+    void addEarlyCondition(Expression condition, BitSet slots, boolean guardsComputations) {
         for (SourceTable table : tables) {
             List<Integer> tableSlots = Lists.transform(table.getRelation().getColumns(), RelationColumn::slot);
             if (slots.stream().allMatch(tableSlots::contains)) {
                 table.getRelation().offerCondition(condition, slots);
-                if (getTableMask() != table.getMask()) {
+                if (guardsComputations || getTableMask() != table.getMask()) {
                     conjuncts.add(new Conjunct(
                             new ImpliedCondition(condition), table.getMask(), Restriction.NONE, null, false));
                 }

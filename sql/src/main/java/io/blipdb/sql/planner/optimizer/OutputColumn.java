@@ -93,9 +93,14 @@ public final class OutputColumn {
         return lazyValue;
     }
 
+    /** Returns whether the block itself computes the item, or completes a deferred column of one of its tables. */
+    boolean isComputedEagerly() {
+        return lazyValue == null && (isComputed() || ((RowValue) expression).lazyValue() != null);
+    }
+
     private Stream<Projection.Computation> streamComputations() {
         if (lazyValue == null) {
-            return isComputed() || ((RowValue) expression).lazyValue() != null
+            return isComputedEagerly()
                     ? Stream.of(new Projection.Computation(column.slot(), expression))
                     : Stream.empty();
         }

@@ -42,11 +42,22 @@ public record QueryBlock(
         outputs.get(position).markRead();
     }
 
-    /** The condition is evaluated twice, which pays if it saves the lookups of a join. */
+    /** The condition is evaluated twice, which pays if it saves the lookups of a join, or computations that can fail. */
     @Override
     public void offerCondition(Expression condition, BitSet slots) {
+        List<OutputColumn> tested = outputs.stream()
+                .filter(output -> slots.get(output.getColumn().slot()))
+                .toList();
+        if (tested.stream().anyMatch(OutputColumn::isComputedEagerly)) {
+            return;
+        }
         if (returnsJoinedRows()) {
-            joins.addEarlyCondition(condition, slots);
+            joins.addEarlyCondition(condition, slots, outputs.stream().anyMatch(OutputColumn::isComputedEagerly));
+        } else if (grouping != null
+                && (LooseScanPlanner.create(this) == null || outputs.stream().anyMatch(OutputColumn::isComputed))
+                && slots.stream().allMatch(this::commutesWithFilter)
+                && tested.stream().allMatch(output -> output.getColumn().hasExactEquality())) {
+            joins.addEarlyCondition(condition, slots, true);
         }
     }
 

@@ -20,6 +20,14 @@ public record RelationColumn(ResultColumn description, int slot, Coercibility co
         this(new ResultColumn(name, value.type(), value.nullable(), null), value.index(), value.coercibility());
     }
 
+    /** Returns whether equal values are identical, so that no condition can distinguish the rows of one group. */
+    boolean hasExactEquality() {
+        return switch (description.type().family()) {
+            case INTEGER, DATE, TIME, DATETIME -> true;
+            default -> false;
+        };
+    }
+
     public RowValue toValue() {
         return new RowValue(slot, description.type(), description.nullable(), coercibility, null);
     }

@@ -16,6 +16,7 @@ import io.blipdb.sql.executor.operator.MultisetFilter;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.Casts;
@@ -25,12 +26,14 @@ import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -180,6 +183,39 @@ public final class SetRelation implements Relation {
 
     /** Adds the operator that copies each row of {@code operand} to the columns of this relation. */
     public RowSource convertRows(Relation operand, RowSource source) {
+        return Projection.of(source, listConversions(operand));
+    }
+
+    /** Each operand evaluates {@code condition} on its converted values. */
+    @Override
+    public void offerCondition(Expression condition, BitSet slots) {
+        List<Integer> positions = IntStream.range(0, columns.size())
+                .filter(position -> slots.get(columns.get(position).slot()))
+                .boxed()
+                .toList();
+        if (!isUnion()
+                || (distinctOperandCount > 0
+                        && !positions.stream().map(columns::get).allMatch(RelationColumn::hasExactEquality))) {
+            return;
+        }
+        for (Relation operand : operands) {
+            List<Projection.Computation> conversions =
+                    positions.stream().map(listConversions(operand)::get).toList();
+            BitSet operandSlots = new BitSet();
+            positions.forEach(position ->
+                    operandSlots.set(operand.getColumns().get(position).slot()));
+            operand.offerCondition(
+                    Derivation.of(condition.type()).build(List.of(condition), (frame, context) -> {
+                        for (Projection.Computation conversion : conversions) {
+                            frame[conversion.slot()] = conversion.expression().evaluate(frame, context);
+                        }
+                        return condition.evaluate(frame, context);
+                    }),
+                    operandSlots);
+        }
+    }
+
+    private List<Projection.Computation> listConversions(Relation operand) {
         List<Projection.Computation> computations = new ArrayList<>();
         for (RowValue value : operand.getValues()) {
             RelationColumn target = columns.get(computations.size());
@@ -189,7 +225,7 @@ public final class SetRelation implements Relation {
                     : Coercions.coerceTo(state.roundIfAggregate(value), type);
             computations.add(new Projection.Computation(target.slot(), converted));
         }
-        return Projection.of(source, computations);
+        return computations;
     }
 
     /** A key condition applies to an operand's column only if no conversion lies between them. */

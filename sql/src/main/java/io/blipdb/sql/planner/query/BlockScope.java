@@ -21,6 +21,7 @@ import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.Dependencies;
@@ -311,7 +312,24 @@ class BlockScope implements Scope {
     @Nullable
     Expression bindLocalName(ColumnReference reference, boolean isInSubquery) {
         TableColumn column = findColumn(reference);
-        return column == null ? null : bindColumn(column);
+        if (column == null) {
+            return null;
+        }
+        reportColumns(reference, isInSubquery);
+        return bindColumn(column);
+    }
+
+    /** Reports the unqualified columns of this block in {@code node} whose names another table in scope could acquire. */
+    final void reportColumns(ExpressionNode node, boolean isInSubquery) {
+        if (!(getState().getContext() instanceof NameResolutionListener listener)
+                || (!isInSubquery && namespace.tables().size() < 2)) {
+            return;
+        }
+        TableColumn column = findColumn(node);
+        if (column != null && node instanceof ColumnReference reference && reference.table() == null) {
+            listener.recordColumn(reference, column, namespace.tables());
+        }
+        ExpressionNodes.getChildren(node).forEach(child -> reportColumns(child, isInSubquery));
     }
 
     Expression bindColumn(TableColumn column) {

@@ -38,7 +38,8 @@ final class ConditionBinder {
         scope.takeBoundSlots();
         Conjunct conjunct = bindConjunct(node);
         scope.setDeferredColumn(null);
-        if (!ExpressionNodes.containsMatch(node, SubqueryBinder::isSubquery)) {
+        if (!ExpressionNodes.containsMatch(
+                node, operand -> SubqueryBinder.isSubquery(operand) || scope.isChangingVariable(operand))) {
             slotsByConjunct.put(conjunct, scope.takeBoundSlots());
         }
         if (tested != null) {

@@ -160,6 +160,9 @@ final class FromBinder {
     private List<TableColumn> mergeCommonColumns(TableReference.Join join, Namespace outer, BoundReference inner) {
         scope.setClause(Clause.FROM);
         List<String> names = join.natural() ? findCommonNames(outer, inner.namespace) : join.usingColumns();
+        if (join.natural() && scope.getState().getContext() instanceof NameResolutionListener listener) {
+            listener.recordNaturalJoin(join, names);
+        }
         Set<TableColumn> commonColumns = new HashSet<>();
         List<TableColumn> columns =
                 new ArrayList<>(outer.combineWith(inner.namespace).columns());

@@ -249,6 +249,8 @@ final class GroupBinder {
                     isRowCount,
                     call.distinct() && !listsRows(call) ? arguments : List.of()));
         }
+        // The arguments of a repeated call are not bound again.
+        scope.reportColumns(call, false);
         return scope.markComputed(resultValues.get(index));
     }
 

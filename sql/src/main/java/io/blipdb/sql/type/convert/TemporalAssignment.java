@@ -1,6 +1,7 @@
 package io.blipdb.sql.type.convert;
 
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -133,6 +134,9 @@ final class TemporalAssignment {
             assigned.reportIncorrectValue(
                     ErrorCode.INCORRECT_TEMPORAL_VALUE_FOR_FIELD,
                     target.kind() == TypeKind.TIMESTAMP ? "datetime" : target.getName());
+        } else if (assigned.source().kind() == TypeKind.JSON) {
+            // MySQL stores NULL for an expression, and the zero value for a column.
+            throw SqlException.unsupported("storing JSON that is no valid date or time in a temporal column");
         } else {
             assigned.reportCondition(warningCode);
         }

@@ -40,6 +40,14 @@ class WriteStatementTest {
                 .isEqualTo("1");
     }
 
+    @Test
+    void jsonNullDoesNotBecomeTheZeroDate() {
+        connection.execute("CREATE TABLE sale (sold_at DATETIME)");
+
+        assertThat(connection.getErrorNumber("INSERT IGNORE INTO sale VALUES (JSON_EXTRACT('[null]', '$[0]'))"))
+                .isEqualTo(1235);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             TRUE                                                                | 2 | 4
