@@ -14,5 +14,3 @@ Found by independent tests of the SQL layer, and reproduced against MySQL 8.4. N
   `BIGINT` or a new primary key, so results that had been right became stale.
 - A new virtual column whose values do not fit is refused, because virtual columns are stored here. MySQL checks them only when they are read.
 - A table without a primary key is numbered in the order of insertion. InnoDB uses its first `NOT NULL` unique key.
-- A temporary table lacks the check for implicit zero dates, so `ADD k DATE NOT NULL` stores them where MySQL gives 1292. Since the fix of 1138
-  above, so does `ADD k DATE PRIMARY KEY`. `SqlKnownIssuesTest` shows both.

@@ -14,19 +14,22 @@ only until its insert ended, so the waiting statement always committed first.
 The insert certifies neither. The publication compares the parents' definitions with those that the insert used. A retry after any other
 conflict locks the id sequence until it commits, so other DDL waits for that one repetition.
 
-The statement still starts over if a lock on the replaced table, or the global read lock, is held at the moment of publication. With a lock
-that was held for 1 s of every 1.2 s, it had not finished after 14 s. Waiting instead would hold row locks that the lock's holder may need.
+## Later fixes
+
+An independent test of this fix found more bugs on a real cluster.
+
+- The retry kept the id sequence while it waited for a table lock on its source, so all DDL waited for the unlock. It now ends its transaction
+  before it waits, and locks the sequence again afterwards.
+- The wait ignored `lock_wait_timeout`, also in release 0.2.0, because each restart of the insert had a new `ExecutionContext` and so a new
+  stopwatch. The restarts now share one.
+- A lock on the replaced table, or the global read lock, at the moment of publication made the statement start over without the id sequence.
+  With a lock that was held for 1 s of every 1.2 s, a query of 2 s had not finished after 14 s. That repetition now locks the sequence too,
+  and the statement took 4.8 s. The cost: DDL and new table locks wait for the repetition.
 
 ## Still open
 
-An independent test of this fix found two more bugs on a real cluster. `TableCreationKnownIssuesTest` shows them, and the repetition above.
-
-- The fix causes `repeated_creation_blocks_ddl`: the retry keeps the id sequence while it waits for a table lock on its source. All DDL waits
-  for the unlock, and the holder's own `ALTER TABLE` got 1205 after 50 s. The fix stays, because without it a query with `FOR SHARE` never
-  finishes under repeated locks, and each repetition blocks all DDL too.
-- `creation_ignores_lock_wait_timeout` is also in release 0.2.0. `NestedWrite` creates an `ExecutionContext`, and so a new stopwatch of
-  `TableLockWait`, for each restart of the insert.
+`locked_table_repeats_replacement_query`: in the last case the query still runs twice. Waiting instead would hold row locks that the lock's holder may need.
 
 ## Tests
 
-`ConcurrentCreationTest`. The retry was measured only on a real cluster: with `FOR SHARE` on a source that was locked every 0.2 s, the query ran twice.
+`ConcurrentCreationTest` and `TableCreationLockTest`. The retry was measured only on a real cluster: with `FOR SHARE` on a source that was locked every 0.2 s, the query ran twice.

@@ -103,9 +103,7 @@ final class AlterTableStatement {
         StatementContext session = context.session();
         Table target = TableAlteration.applyActions(table, statement.actions(), session)
                 .build(table, editor::allocateId);
-        if (session.isStrict() && session.hasSqlMode("NO_ZERO_DATE")) {
-            rejectImplicitZeroDates(table, target, editor);
-        }
+        TableAlteration.rejectImplicitZeroDates(table, target, () -> editor.hasRows(table), session);
         if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
             requireDefaultSettings(target, session);
         }
@@ -172,21 +170,6 @@ final class AlterTableStatement {
                     throw SqlException.unsupported(
                             "computing column " + column.name() + " for existing rows under " + name + " = " + value);
                 }
-            }
-        }
-    }
-
-    /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */
-    private static void rejectImplicitZeroDates(Table table, Table target, CatalogEditor editor) {
-        for (Column column : target.getColumns()) {
-            SqlType type = column.type();
-            if (column.slot() >= table.getDefinition().nextSlot()
-                    && (type.kind() == TypeKind.DATE || type.kind() == TypeKind.DATETIME)
-                    && !column.nullable()
-                    && column.source().kind() == ValueSource.Kind.NONE
-                    && editor.hasRows(table)) {
-                throw new SqlException(
-                        ErrorCode.INCORRECT_TEMPORAL_VALUE_FOR_FIELD, type.getName(), "0000-00-00", column.name(), 1);
             }
         }
     }

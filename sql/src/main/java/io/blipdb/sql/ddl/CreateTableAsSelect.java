@@ -2,6 +2,8 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
@@ -55,8 +57,9 @@ final class CreateTableAsSelect {
             return;
         }
         TableStatements.authorizeReplacement(name, statement.ifExists(), context);
+        AtomicInteger attemptCount = new AtomicInteger();
         Optional<Long> rowCount = context.retryAfterPendingChanges(
-                () -> prepareTable(name, context).map(table -> fillAndPublish(table, context)));
+                () -> prepareTable(name, context).map(table -> fillAfterTableLocks(table, attemptCount, context)));
         rowCount.ifPresentOrElse(
                 context::setAffectedRowCount,
                 () -> TableStatements.reportExistingTable(name, statement.ifExists(), context));
@@ -79,9 +82,22 @@ final class CreateTableAsSelect {
                                 table -> TableStatements.initializeCounter(editor, table, statement.options())));
     }
 
-    private long fillAndPublish(Table table, DefinitionContext context) {
+    /** Waits outside a transaction, which could block other edits and the holder of the table lock. */
+    private long fillAfterTableLocks(Table table, AtomicInteger attemptCount, DefinitionContext context) {
+        while (true) {
+            try {
+                return fillAndPublish(table, attemptCount, context);
+            } catch (LockedSourceException _) {
+                attemptCount.decrementAndGet();
+                context.sleep(DefinitionContext.PENDING_CHANGE_POLL_INTERVAL);
+            }
+        }
+    }
+
+    private long fillAndPublish(Table table, AtomicInteger attemptCount, DefinitionContext context) {
         return context.transactions()
                 .executeWriteAndEdit(
+ attemptCount,
                         transaction -> new InsertedRows(
                                 context.transactions().cache().getCatalog(transaction),
                                 context.session().fillTable(transaction, table, selection.createInsert(statement))),

@@ -47,7 +47,7 @@ record DefinitionContext(
         CatalogTransactions transactions,
         LoadProbe loadProbe,
         boolean isLogged) {
-    private static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
+    static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
 
     Account getAccount() {
         return session.getSessionMetadata().getAccount();

@@ -13,7 +13,7 @@ public class SqlException extends RuntimeException {
         this(code.formatMessage(arguments), code);
     }
 
-    private SqlException(String message, ErrorCode code) {
+    protected SqlException(String message, ErrorCode code) {
         super(message);
         this.code = code;
     }

@@ -37,9 +37,18 @@ final class ExecutionControl {
     private boolean isExpectedToBeShort;
     private LongTaskScheduler.@Nullable Task longTask;
     private @Nullable MemoryAccount threadMemory;
+    private @Nullable ExecutionContext nestedContext;
 
     ExecutionControl(WorkerPool workers) {
         this.workers = workers;
+    }
+
+    /** Returns the context of the statement's {@link NestedWrite}, whose lock wait timeout spans its restarts. */
+    ExecutionContext getNestedContext(Session session) {
+        if (nestedContext == null) {
+            nestedContext = new ExecutionContext(session, this);
+        }
+        return nestedContext;
     }
 
     void startPhase(boolean isOnWorker) {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.ddl.edit.LockedSourceException;
+import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
@@ -39,22 +41,36 @@ final class NestedWrite implements ResultSink {
     long fillTable(Transaction transaction, Table newTable, WriteStatement statement) {
         Catalog catalog =
                 session.getEngine().getLocalCatalog().getAtSnapshot(transaction).withTable(newTable);
-        executeIn(session.getState().getTemporaryTables().attachTo(transaction), catalog, statement, this);
+        Plan plan = planStatement(catalog, statement);
+        try {
+            executePlan(plan, session.getState().getTemporaryTables().attachTo(transaction), this);
+        } catch (RestartStatementException restart) {
+            throw usesLockedTable(plan) ? new LockedSourceException() : restart;
+        }
         return rowCount;
     }
 
     void executeIn(Transaction transaction, Statement statement, ResultSink sink) {
-        executeIn(transaction, session.getEngine().getLocalCatalog().getAtSnapshot(transaction), statement, sink);
+        Catalog catalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
+        executePlan(planStatement(catalog, statement), transaction, sink);
     }
 
-    private void executeIn(Transaction transaction, Catalog catalog, Statement statement, ResultSink sink) {
+    private boolean usesLockedTable(Plan plan) {
+        Catalog catalog = session.getEngine().getLocalCatalog().getLatest(true);
+        return plan.tableUses().stream().anyMatch(use -> session.getTableLocks().findExcludingLock(catalog, use) != null);
+    }
+
+    private Plan planStatement(Catalog catalog, Statement statement) {
         SqlEngine engine = session.getEngine();
         control.checkInterruption();
         PlanRequest request =
                 new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
-        Plan plan = engine.getPlanCache().createUncachedPlan(statement, parameters, request);
+        return engine.getPlanCache().createUncachedPlan(statement, parameters, request);
+    }
+
+    private void executePlan(Plan plan, Transaction transaction, ResultSink sink) {
         session.getState().getUserVariables().undoAssignments();
-        new ExecutionContext(session, control).executePlan(plan, parameters, transaction, sink);
+        control.getNestedContext(session).executePlan(plan, parameters, transaction, sink);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.session.plan.ImplicitCommitException;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
@@ -69,6 +70,10 @@ final class StatementExecution {
     private Phase phase = Phase.PLAN;
     private @Nullable CompletableFuture<?> awaitedFuture;
     private @Nullable Throwable failure;
+
+    /** The error to report after the implicit commit. If it is set, the request may have no plan. */
+    private @Nullable SqlException planningError;
+
     private @Nullable Future<?> timeout;
     private boolean needsWorker;
     private boolean isOnWorker;
@@ -168,8 +173,8 @@ final class StatementExecution {
 
     /** Returns whether the client takes any error of the statement for the failure of its transaction. */
     private boolean onlyEndsTransaction() {
-        return request.getPlan().syntax() instanceof SessionStatement.Commit
-                || request.getPlan().syntax() instanceof SessionStatement.Begin;
+        return planningError == null && (request.getPlan().syntax() instanceof SessionStatement.Commit
+                || request.getPlan().syntax() instanceof SessionStatement.Begin);
     }
 
     private void awaitFuture(CompletableFuture<?> future) {
@@ -187,7 +192,7 @@ final class StatementExecution {
     private void runPhaseOnWorker() {
         needsWorker = false;
         isOnWorker = true;
-        if (hasCommittedPrevious || (phase != Phase.PLAN && request.getPlan().isDefinition())) {
+        if (hasCommittedPrevious || planningError != null || (phase != Phase.PLAN && request.getPlan().isDefinition())) {
             // Error 1047 would deny a commit: the previous one, or one of the statement's own transactions.
             session.getWatchdog().start(client::disconnect);
         } else if (phase == Phase.PLAN || request.getPlan().usesTransaction()) {
@@ -282,7 +287,7 @@ final class StatementExecution {
     }
 
     private boolean isRollback() {
-        return request.getPlan().syntax() instanceof SessionStatement.Rollback;
+        return planningError == null && request.getPlan().syntax() instanceof SessionStatement.Rollback;
     }
 
     private Phase commitRollbackOutcome() {
@@ -292,6 +297,10 @@ final class StatementExecution {
     }
 
     private Phase begin() {
+        if (planningError != null) {
+            session.getRecorder().clear();
+            throw planningError;
+        }
         Plan plan = request.getPlan();
         if (plan.usesTransaction() && !isCatalogCurrent && needsAccountBarrier()) {
             refreshCatalog();
@@ -440,6 +449,15 @@ final class StatementExecution {
         } else if (!isCatalogCurrent && mayStemFromStaleCatalog(cause)) {
             refreshCatalog();
             phase = Phase.PLAN;
+        } else if (phase == Phase.PLAN && cause instanceof ImplicitCommitException && transaction.isAborted()) {
+            failure = ConflictErrors.createMismatchError();
+            phase = Phase.REPLY;
+        } else if (phase == Phase.PLAN
+                && cause instanceof ImplicitCommitException error
+                && transaction.isOpen()
+                && request.findReplay() == null) {
+            planningError = error;
+            phase = Phase.COMMIT_PREVIOUS;
         } else if (Failures.isConflict(cause) && canRetry()) {
             engine.getCounter(StatusCounter.AUTOCOMMIT_RETRIES).increment();
             retryCount++;

@@ -70,6 +70,10 @@ class ConcurrentCreationTest {
             assertThat(creation).isNotDone();
         }
         other.execute(change);
+        if (change.equals(TABLE_LOCK)) {
+            // UNLOCK TABLES releases in the background. A write of another session waits for that.
+            database.connect().execute("DELETE FROM parent WHERE id = 0");
+        }
         other.execute("DO RELEASE_LOCK('resume')");
         return TestConnection.getErrorNumber(creation);
     }

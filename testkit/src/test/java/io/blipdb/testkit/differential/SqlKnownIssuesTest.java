@@ -52,43 +52,6 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-                    BIT(1)          | UPDATE seat SET label = code
-                    BIT(1)          | REPLACE INTO seat (id, label) SELECT id, code FROM seat
-                    INT(4) ZEROFILL | UPDATE seat SET label = code
-                    INT(4) ZEROFILL | REPLACE INTO seat (id, label) SELECT id, code FROM seat
-                    """)
-    @ExpectedFailure(
-            issue = "bit_or_zerofill_copy_stores_other_text",
-            message = "MySQL: \\[31], BlipDB: \\[(01|30303031)]")
-    void numberThatIsCopiedToATextColumnIsStoredAsItsDigits(String type, String write) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT PRIMARY KEY, code %s, label VARCHAR(9));
-                INSERT INTO seat VALUES (1, 1, '');
-                %s;
-                SELECT HEX(label) FROM seat""".formatted(type, write));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "CREATE VIEW report AS SELECT * FROM missing",
-                "CREATE TABLE report SELECT * FROM missing",
-                "LOCK TABLES missing READ"
-            })
-    @ExpectedFailure(
-            issue = "failed_statement_omits_implicit_commit",
-            message = "MySQL: error 1146 \\[1], BlipDB: error 1146 \\[0]")
-    void statementCommitsImplicitlyBeforeItFails(String statement) throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            String error = session.executeScript(
-                    "CREATE TABLE seat (id INT PRIMARY KEY); BEGIN; INSERT INTO seat VALUES (1); " + statement);
-            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
-        });
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT id, SUM(remaining - 1) AS result FROM stock GROUP BY id",
@@ -127,11 +90,15 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DATE PRIMARY KEY", "DATETIME NOT NULL"})
-    @ExpectedFailure(issue = "temporary_table_gets_zero_date", message = "MySQL: error 1292.*, BlipDB: (?!error)")
-    void addedColumnOfATemporaryTableRefusesTheZeroDate(String definition) throws Exception {
-        servers.assertSameResult(
-                "CREATE TEMPORARY TABLE t (id INT); INSERT INTO t VALUES (1); ALTER TABLE t ADD k " + definition);
+    @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL"})
+    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[65], BlipDB: \\[(A|0065)]")
+    void computedNumberIsStoredInALargeObjectAsItsDigits(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code %s);
+                INSERT INTO seat VALUES (65);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report VALUES ((SELECT code FROM seat));
+                SELECT note FROM report""".formatted(type));
     }
 
     @Test

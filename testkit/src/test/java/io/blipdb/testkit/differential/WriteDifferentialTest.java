@@ -156,4 +156,42 @@ class WriteDifferentialTest {
                 INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL);
                 DELETE FROM t WHERE id < (SELECT MAX(id) FROM venue) ORDER BY id LIMIT 2""");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL", "DECIMAL(5, 1) ZEROFILL", "DOUBLE(6, 1) ZEROFILL"})
+    void copiedNumberKeepsItsDisplayFormatOnlyInALargeObject(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY, code %s, label VARCHAR(9), bytes BINARY(9), note TEXT);
+                INSERT INTO seat (id, code) VALUES (1, 65);
+                UPDATE seat SET label = code, bytes = code, note = code;
+                INSERT INTO seat SELECT 2, code, code, code, code FROM seat;
+                SELECT HEX(label), HEX(bytes), HEX(note) FROM seat ORDER BY id""".formatted(type));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW report AS SELECT * FROM missing",
+                "CREATE VIEW report AS SELECT missing FROM seat",
+                "CREATE TABLE report SELECT * FROM missing",
+                "LOCK TABLES missing READ",
+                "CREATE TEMPORARY TABLE report SELECT * FROM missing",
+                "CREATE TABLE report SELECT 1 FROM seat, seat",
+                "PREPARE creation FROM 'CREATE TABLE report SELECT * FROM missing'"
+            })
+    void failedStatementCommitsImplicitlyAsInMySql(String statement) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            String error = session.executeScript(
+                    "CREATE TABLE seat (id INT PRIMARY KEY); BEGIN; INSERT INTO seat VALUES (1); " + statement);
+            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE PRIMARY KEY", "DATETIME NOT NULL"})
+    void addedColumnOfATemporaryTableRefusesTheZeroDate(String definition) throws Exception {
+        servers.assertSameResult(
+                "CREATE TEMPORARY TABLE t (id INT); INSERT INTO t VALUES (1); ALTER TABLE t ADD k " + definition);
+    }
 }

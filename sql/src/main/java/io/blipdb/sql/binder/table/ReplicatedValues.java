@@ -179,8 +179,9 @@ public final class ReplicatedValues {
                 TableExpressions.bindText(expression.text(), listOperands()).type();
         SqlType to = resolveType(column);
         Predicate<Object> equalValues = EqualConversions.findEqualValues(from, to);
-        // The number of fractional digits in the text of a computed number differs.
-        if ((to.isString() && from.kind() == TypeKind.DECIMAL)
+        // The fractional digits and the ZEROFILL padding in the text of a computed number differ.
+        boolean isPadded = from.isInteger() && from.unsigned() && from.zerofillWidth() != null;
+        if ((to.isString() && (from.kind() == TypeKind.DECIMAL || isPadded))
                 || equalValues.equals(EqualConversions.NO_VALUES)
                 || !(equalValues.equals(EqualConversions.ALL_VALUES)
                         || computesOnly.test(expression.text(), equalValues))) {

@@ -58,10 +58,10 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
     /**
      * Commits {@code rowWriter} and {@code edit} as one transaction, and returns the result of the former. The edit is a
      * later statement on a new snapshot, so a long write neither blocks other edits nor conflicts with them. It gets that
-     * result. After a conflict, the write excludes other edits, so that they cannot make it fail again.
+     * result. Each attempt increments {@code attemptCount}. From the second on, the write excludes other edits and new
+     * table locks, so that they cannot make it fail again.
      */
-    public <T> T executeWriteAndEdit(Function<Transaction, T> rowWriter, BiFunction<CatalogEditor, T, ?> edit) {
-        AtomicInteger attemptCount = new AtomicInteger();
+    public <T> T executeWriteAndEdit(AtomicInteger attemptCount, Function<Transaction, T> rowWriter, BiFunction<CatalogEditor, T, ?> edit) {
         return BlockingTransactions.executeStatements(manager, IsolationLevel.READ_COMMITTED, transaction -> {
             if (attemptCount.incrementAndGet() > 1) {
                 transaction.setStatementKind(StatementKind.QUERY);

@@ -3,6 +3,10 @@ package io.blipdb.sql.ddl.table;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Booleans;
+import java.util.function.BooleanSupplier;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -88,6 +92,24 @@ public final class TableAlteration {
                         .anyMatch(column -> column.slot() == old.slot()
                                 && !StorageAssignment.isStoredAlike(
                                         old.type().withCollation(column.type().collation()), column.type())));
+    }
+
+    /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */
+    public static void rejectImplicitZeroDates(Table table, Table target, BooleanSupplier hasRows, EvaluationContext context) {
+        if (!context.isStrict() || !context.hasSqlMode("NO_ZERO_DATE")) {
+            return;
+        }
+        for (Column column : target.getColumns()) {
+            SqlType type = column.type();
+            if (column.slot() >= table.getDefinition().nextSlot()
+                    && (type.kind() == TypeKind.DATE || type.kind() == TypeKind.DATETIME)
+                    && !column.nullable()
+                    && column.source().kind() == ValueSource.Kind.NONE
+                    && hasRows.getAsBoolean()) {
+                throw new SqlException(
+                        ErrorCode.INCORRECT_TEMPORAL_VALUE_FOR_FIELD, type.getName(), "0000-00-00", column.name(), 1);
+            }
+        }
     }
 
     private void applyOptionsOrDrop(AlterAction action) {

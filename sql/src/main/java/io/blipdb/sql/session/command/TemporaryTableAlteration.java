@@ -70,6 +70,7 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
         WriteContext writeContext = new WriteContext(context, false);
         List<byte[]> values =
                 List.copyOf(store.getEntries(source.getPrimaryIndex()).values());
+        TableAlteration.rejectImplicitZeroDates(source, target, () -> !values.isEmpty(), context);
         try (Transaction snapshot = context.getTransactionManager().beginLocalRead()) {
             for (byte[] value : values) {
                 context.countExaminedRow();

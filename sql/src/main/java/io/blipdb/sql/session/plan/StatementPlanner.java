@@ -102,14 +102,9 @@ public final class StatementPlanner {
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
         ExecutableStatement executable;
         try {
-            executable = createExecutable(syntax, context);
+            executable = createExecutableOrDenyAccess(syntax, context, request);
         } catch (SqlException error) {
-            // An account without access must not learn which tables and columns exist.
-            AccessControl.checkPrivileges(request.account(), context.getRequiredPrivileges());
-            for (QualifiedName name : context.listNamedObjects()) {
-                AccessControl.checkAnyPrivilege(request.account(), getPrivilege(syntax), name.database(), name.name());
-            }
-            throw error;
+            throw ImplicitCommitException.classifyError(error, syntax);
         }
         boolean isDefinition = executable.getKind() == ExecutableStatement.Kind.DEFINITION;
         boolean isReusable = !isDefinition && !context.dependsOnVariables();
@@ -138,6 +133,19 @@ public final class StatementPlanner {
                 new WorkHistory(),
                 new PlanReservation(MemoryAccount.STATEMENT_POOL, memory.estimatePlanBytes()),
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
+    }
+
+    private ExecutableStatement createExecutableOrDenyAccess(Statement syntax, SessionPlanningContext context, PlanRequest request) {
+        try {
+            return createExecutable(syntax, context);
+        } catch (SqlException error) {
+            // An account without access must not learn which tables and columns exist.
+            AccessControl.checkPrivileges(request.account(), context.getRequiredPrivileges());
+            for (QualifiedName name : context.listNamedObjects()) {
+                AccessControl.checkAnyPrivilege(request.account(), getPrivilege(syntax), name.database(), name.name());
+            }
+            throw error;
+        }
     }
 
     /** Returns the privilege that error 1142 names if {@code syntax} could not be planned. */

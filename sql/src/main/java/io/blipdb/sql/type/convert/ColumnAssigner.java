@@ -20,7 +20,14 @@ public record ColumnAssigner(String columnName, SqlType type) {
                 && NumericRange.containsInteger(type, number, source.unsigned())) {
             return value;
         }
-        if (source.kind() == TypeKind.BIT && type.isTemporal()) {
+        boolean isShortString = switch (type.kind()) {
+            case CHAR, VARCHAR, BINARY, VARBINARY -> true;
+            default -> false;
+        };
+        if (isShortString && source.zerofillWidth() != null && source.kind() != TypeKind.YEAR && !source.isUnpadded()) {
+            return assign(value, source.withZerofillWidth(null), rowNumber, context);
+        }
+        if (source.kind() == TypeKind.BIT && (type.isTemporal() || isShortString)) {
             // Functions read a BIT value as text, but a column takes its number.
             return assign(value, SqlType.BIGINT_UNSIGNED, rowNumber, context);
         }

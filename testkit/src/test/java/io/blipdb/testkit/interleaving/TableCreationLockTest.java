@@ -10,9 +10,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Open bugs of CREATE TABLE ... SELECT beside table locks. */
+/** CREATE TABLE ... SELECT beside table locks. */
 @Timeout(600)
-class TableCreationKnownIssuesTest {
+class TableCreationLockTest {
     private static final int LOCK_WAIT_TIMEOUT = 1205;
 
     @AutoClose
@@ -34,7 +34,7 @@ class TableCreationKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "locked_table_repeats_replacement_query", message = "the GET_LOCK calls.*but was: \"4\"")
     void replacementOfALockedTableExecutesItsQueryOnce() {
-        CompletableFuture<Response> creation = startPausedCreation("CREATE OR REPLACE TABLE shop.report");
+        CompletableFuture<Response> creation = startPausedCreation("CREATE OR REPLACE TABLE shop.report", "");
 
         cluster.executeScript(locker, "LOCK TABLES shop.report READ; DO RELEASE_LOCK('resume')");
         cluster.waitUntil(creation::isDone);
@@ -47,9 +47,23 @@ class TableCreationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "repeated_creation_blocks_ddl", message = "the unrelated DDL has succeeded")
+    void repeatedReplacementExcludesANewTableLock() {
+        CompletableFuture<Response> creation = startPausedCreation("CREATE OR REPLACE TABLE shop.report", " + RELEASE_LOCK('resume') + RELEASE_LOCK('started')");
+        cluster.executeScript(locker, "LOCK TABLES shop.report READ; DO RELEASE_LOCK('resume')");
+        checkState(cluster.waitUntil(() -> !isQueryRunning()));
+        cluster.waitUntil(creation::isDone);
+        cluster.executeScript(locker, "DO GET_LOCK('resume', 3600); UNLOCK TABLES; SET lock_wait_timeout = 1");
+        checkState(cluster.waitUntil(this::isQueryRunning));
+
+        var locking = locker.submitStatement("LOCK TABLES shop.report READ");
+        assertThat(cluster.awaitResult(locking).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
+        cluster.executeStatement(locker, "DO RELEASE_LOCK('resume')");
+        assertThat(cluster.awaitResult(creation).errorNumber()).isZero();
+    }
+
+    @Test
     void creationThatWaitsForATableLockAdmitsOtherDdl() {
-        CompletableFuture<Response> creation = startPausedCreation("CREATE TABLE shop.copy");
+        CompletableFuture<Response> creation = startPausedCreation("CREATE TABLE shop.copy", "");
 
         cluster.executeScript(locker, "LOCK TABLES shop.event WRITE; DO RELEASE_LOCK('resume')");
         cluster.waitUntil(creation::isDone);
@@ -66,7 +80,6 @@ class TableCreationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "creation_ignores_lock_wait_timeout", message = "the creation.*but was: 0")
     void creationFromALockedTableTimesOut() {
         cluster.executeStatement(locker, "LOCK TABLES shop.event WRITE");
         cluster.executeStatement(creator, "SET lock_wait_timeout = 1");
@@ -81,17 +94,20 @@ class TableCreationKnownIssuesTest {
     }
 
     /** Returns once the query has started, and before it locks a row. Each execution of it acquires two named locks. */
-    private CompletableFuture<Response> startPausedCreation(String definition) {
+    private CompletableFuture<Response> startPausedCreation(String definition, String expressionSuffix) {
         cluster.executeStatement(locker, "DO GET_LOCK('resume', 0)");
         CompletableFuture<Response> creation = creator.submitStatement(definition
-                + " SELECT GET_LOCK('started', 0) + GET_LOCK('resume', 3600) AS id"
+                + " SELECT GET_LOCK('started', 0) + GET_LOCK('resume', 3600)" + expressionSuffix + " AS id"
                 + " UNION ALL (SELECT id FROM shop.event FOR SHARE)");
-        checkState(cluster.waitUntil(
-                () -> queryValue(observer, "SELECT IS_FREE_LOCK('started')").equals("0")));
+        checkState(cluster.waitUntil(this::isQueryRunning));
         return creation;
     }
 
     private String queryValue(SimulatedConnection connection, String sql) {
         return cluster.executeStatement(connection, sql).listKeys().getFirst();
+    }
+
+    private boolean isQueryRunning() {
+        return queryValue(observer, "SELECT IS_FREE_LOCK('started')").equals("0");
     }
 }

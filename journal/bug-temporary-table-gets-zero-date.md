@@ -1,0 +1,11 @@
+# ALTER TABLE stored zero dates in a temporary table
+
+**Found by** an independent test of the SQL layer.
+
+**Symptom.** `ADD k DATE NOT NULL` and `ADD k DATE PRIMARY KEY` gave existing rows the zero date, where MySQL 8.4 gives 1292.
+
+**Cause.** Only the statement for permanent tables had the check.
+
+**Fix.** Both statements call `TableAlteration.rejectImplicitZeroDates`. No format changes.
+
+**Test.** `WriteDifferentialTest.addedColumnOfATemporaryTableRefusesTheZeroDate`.
