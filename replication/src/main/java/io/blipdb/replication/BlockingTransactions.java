@@ -3,28 +3,37 @@ package io.blipdb.replication;
 import io.blipdb.replication.TransactionException.Reason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Drives the asynchronous steps of a {@link Transaction} from a thread that may block. */
 public final class BlockingTransactions {
     private static final int MAX_ATTEMPT_COUNT = 100;
+    private static final int INTERRUPT_CHECK_INTERVAL_MILLIS = 20;
 
     private BlockingTransactions() {}
 
     /** Executes {@code body} as one statement of {@code transaction}, restarting it as often as required. */
     public static <T extends @Nullable Object> T executeStatement(
             Transaction transaction, Function<Transaction, T> body) {
-        awaitCompletion(transaction.beginStatement());
+        return executeStatement(transaction, BlockingTransactions::awaitCompletion, body);
+    }
+
+    /** {@code waiter} replaces {@link #awaitCompletion}. If it throws, the caller must close {@code transaction}. */
+    public static <T extends @Nullable Object> T executeStatement(
+            Transaction transaction, Consumer<CompletableFuture<?>> waiter, Function<Transaction, T> body) {
+        waiter.accept(transaction.beginStatement());
         Savepoint savepoint = transaction.createSavepoint();
         while (true) {
             try {
                 T result = body.apply(transaction);
-                awaitCompletion(transaction.confirmStatement());
+                waiter.accept(transaction.confirmStatement());
                 return result;
             } catch (RestartStatementException restart) {
                 transaction.rollbackTo(savepoint);
-                awaitCompletion(restart.getReadyFuture());
+                waiter.accept(restart.getReadyFuture());
                 transaction.restartStatement();
             }
         }
@@ -37,6 +46,19 @@ public final class BlockingTransactions {
         } catch (CompletionException failure) {
             throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
         }
+    }
+
+    /** Like {@link #awaitCompletion}, but runs {@code interruptCheck}, which may throw, during and after the wait. */
+    public static void awaitInterruptibly(CompletableFuture<?> future, Runnable interruptCheck) {
+        while (!future.isDone()) {
+            interruptCheck.run();
+            awaitCompletion(CompletableFuture.anyOf(
+                    future,
+                    new CompletableFuture<Boolean>()
+                            .completeOnTimeout(true, INTERRUPT_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)));
+        }
+        awaitCompletion(future);
+        interruptCheck.run();
     }
 
     /** Executes {@code body} as a transaction of one statement, and repeats it after a conflict. */

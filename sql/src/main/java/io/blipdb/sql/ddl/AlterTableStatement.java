@@ -9,7 +9,6 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
-import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
@@ -19,7 +18,6 @@ import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.function.string.EncryptionMode;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -28,9 +26,6 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.SqlLocale;
-import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeKind;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,12 +58,12 @@ final class AlterTableStatement {
 
     private static void finishChange(
             SchemaStatement.AlterTable statement, QualifiedName name, SchemaChange change, DefinitionContext context) {
-        Consumer<Runnable> finish = interruptCheck ->
-                SchemaChanges.finishChange(context.transactions(), change.id(), context.loadProbe(), interruptCheck);
+        Consumer<Runnable> finish = interruptCheck -> SchemaChanges.finishChange(
+                context.disableInterruption().transactions(), change.id(), context.loadProbe(), interruptCheck);
         AtomicBoolean hasStarted = new AtomicBoolean();
         Runnable completion = () -> {
             hasStarted.set(true);
-            finish.accept(() -> checkInterruption(context.session().getSession()));
+            finish.accept(() -> checkInterruption(context));
         };
         for (AlterAction action : statement.actions()) {
             if (action instanceof AlterAction.RequireLock(boolean exclusive)) {
@@ -89,12 +84,15 @@ final class AlterTableStatement {
         completion.run();
     }
 
-    /** Only KILL cancels a change. One whose connection has closed is continued like that of a failed node. */
-    private static void checkInterruption(SessionAccess session) {
-        if (!session.sleep(Duration.ZERO)) {
-            throw session.isStatementAbandoned()
-                    ? new TransactionException(TransactionException.Reason.OUTCOME_UNKNOWN, "The connection has closed")
-                    : new SqlException(ErrorCode.QUERY_INTERRUPTED);
+    /**
+     * Only KILL cancels a change. After its connection has closed, the session finishes it and so keeps its locks until
+     * then. Another node continues the change of a node that stops.
+     */
+    private static void checkInterruption(DefinitionContext context) {
+        context.checkNotKilled();
+        if (context.session().getSession().isStatementAbandoned()
+                && context.isNodeStopping().getAsBoolean()) {
+            throw new TransactionException(TransactionException.Reason.OUTCOME_UNKNOWN, "The node is stopping");
         }
     }
 

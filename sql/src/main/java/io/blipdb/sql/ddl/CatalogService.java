@@ -29,6 +29,7 @@ public final class CatalogService implements AutoCloseable {
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
     private final SchemaChangeRecovery recovery;
+    private volatile boolean isClosed;
 
     /** {@code statementCounter} counts the statements of clients, to which schema changes yield. */
     public CatalogService(
@@ -109,18 +110,21 @@ public final class CatalogService implements AutoCloseable {
                 action.accept(
                         statement,
                         new DefinitionContext(
-                                context,
-                                sink,
-                                names,
-                                transactions,
-                                loadProbe,
-                                !(statement instanceof AccountStatement)));
+                                        context,
+                                        sink,
+                                        names,
+                                        transactions,
+                                        loadProbe,
+                                        () -> isClosed,
+                                        !(statement instanceof AccountStatement))
+                                .enableInterruption());
             }
         };
     }
 
     @Override
     public void close() {
+        isClosed = true;
         recovery.close();
     }
 }

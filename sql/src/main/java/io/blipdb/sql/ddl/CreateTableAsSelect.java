@@ -2,8 +2,6 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
@@ -15,6 +13,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.error.ErrorCode;
@@ -25,6 +24,7 @@ import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.CollationVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** CREATE TABLE ... AS SELECT. It allocates the table's ids, and then commits the rows and the definition together. */
 final class CreateTableAsSelect {
@@ -97,7 +97,7 @@ final class CreateTableAsSelect {
     private long fillAndPublish(Table table, AtomicInteger attemptCount, DefinitionContext context) {
         return context.transactions()
                 .executeWriteAndEdit(
- attemptCount,
+                        attemptCount,
                         transaction -> new InsertedRows(
                                 context.transactions().cache().getCatalog(transaction),
                                 context.session().fillTable(transaction, table, selection.createInsert(statement))),
@@ -150,7 +150,7 @@ final class CreateTableAsSelect {
         try {
             context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement)));
         } catch (RuntimeException failure) {
-            dropIfEmpty(name, context);
+            dropIfEmpty(name, context.disableInterruption());
             throw failure;
         }
     }

@@ -33,6 +33,7 @@ import io.blipdb.sql.type.Temporals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,8 +47,30 @@ record DefinitionContext(
         NameResolver names,
         CatalogTransactions transactions,
         LoadProbe loadProbe,
+        BooleanSupplier isNodeStopping,
         boolean isLogged) {
     static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Returns a copy whose edits fail with error 1317 if the statement is killed before their commit starts. */
+    DefinitionContext enableInterruption() {
+        return withInterruptCheck(this::checkNotKilled);
+    }
+
+    /** Throws error 1317 after KILL, but not after any other close of the connection. */
+    void checkNotKilled() {
+        if (!session.getSession().sleep(Duration.ZERO) && !session.getSession().isStatementAbandoned()) {
+            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+        }
+    }
+
+    DefinitionContext disableInterruption() {
+        return withInterruptCheck(() -> {});
+    }
+
+    private DefinitionContext withInterruptCheck(Runnable check) {
+        return new DefinitionContext(
+                session, sink, names, transactions.withInterruptCheck(check), loadProbe, isNodeStopping, isLogged);
+    }
 
     Account getAccount() {
         return session.getSessionMetadata().getAccount();

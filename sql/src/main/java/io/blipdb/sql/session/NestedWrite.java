@@ -1,12 +1,12 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.ddl.edit.LockedSourceException;
-import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
@@ -57,7 +57,8 @@ final class NestedWrite implements ResultSink {
 
     private boolean usesLockedTable(Plan plan) {
         Catalog catalog = session.getEngine().getLocalCatalog().getLatest(true);
-        return plan.tableUses().stream().anyMatch(use -> session.getTableLocks().findExcludingLock(catalog, use) != null);
+        return plan.tableUses().stream()
+                .anyMatch(use -> session.getTableLocks().findExcludingLock(catalog, use) != null);
     }
 
     private Plan planStatement(Catalog catalog, Statement statement) {

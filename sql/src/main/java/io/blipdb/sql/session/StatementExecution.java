@@ -2,7 +2,6 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.session.plan.ImplicitCommitException;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
@@ -17,6 +16,7 @@ import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.digest.ConflictHistory;
+import io.blipdb.sql.session.plan.ImplicitCommitException;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionTransaction;
@@ -173,8 +173,9 @@ final class StatementExecution {
 
     /** Returns whether the client takes any error of the statement for the failure of its transaction. */
     private boolean onlyEndsTransaction() {
-        return planningError == null && (request.getPlan().syntax() instanceof SessionStatement.Commit
-                || request.getPlan().syntax() instanceof SessionStatement.Begin);
+        return planningError == null
+                && (request.getPlan().syntax() instanceof SessionStatement.Commit
+                        || request.getPlan().syntax() instanceof SessionStatement.Begin);
     }
 
     private void awaitFuture(CompletableFuture<?> future) {
@@ -192,7 +193,9 @@ final class StatementExecution {
     private void runPhaseOnWorker() {
         needsWorker = false;
         isOnWorker = true;
-        if (hasCommittedPrevious || planningError != null || (phase != Phase.PLAN && request.getPlan().isDefinition())) {
+        if (hasCommittedPrevious
+                || planningError != null
+                || (phase != Phase.PLAN && request.getPlan().isDefinition())) {
             // Error 1047 would deny a commit: the previous one, or one of the statement's own transactions.
             session.getWatchdog().start(client::disconnect);
         } else if (phase == Phase.PLAN || request.getPlan().usesTransaction()) {

@@ -48,7 +48,8 @@ class TableCreationLockTest {
 
     @Test
     void repeatedReplacementExcludesANewTableLock() {
-        CompletableFuture<Response> creation = startPausedCreation("CREATE OR REPLACE TABLE shop.report", " + RELEASE_LOCK('resume') + RELEASE_LOCK('started')");
+        CompletableFuture<Response> creation = startPausedCreation(
+                "CREATE OR REPLACE TABLE shop.report", " + RELEASE_LOCK('resume') + RELEASE_LOCK('started')");
         cluster.executeScript(locker, "LOCK TABLES shop.report READ; DO RELEASE_LOCK('resume')");
         checkState(cluster.waitUntil(() -> !isQueryRunning()));
         cluster.waitUntil(creation::isDone);

@@ -14,10 +14,22 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** Executes changes of the catalog. Thread-safe. */
-public record CatalogTransactions(TransactionManager manager, CatalogCache cache) {
+/**
+ * Executes changes of the catalog. Thread-safe.
+ *
+ * @param interruptCheck throws to cancel an edit whose commit has not started
+ */
+public record CatalogTransactions(TransactionManager manager, CatalogCache cache, Runnable interruptCheck) {
     /** Every member holds the whole catalog in its heap, both encoded and decoded. */
     private static final int HEAP_BYTES_PER_CATALOG_BYTE = 3;
+
+    public CatalogTransactions(TransactionManager manager, CatalogCache cache) {
+        this(manager, cache, () -> {});
+    }
+
+    public CatalogTransactions withInterruptCheck(Runnable check) {
+        return new CatalogTransactions(manager, cache, check);
+    }
 
     /**
      * Executes {@code body} on the current catalog and commits its changes. It is repeated after a conflict.
@@ -25,12 +37,12 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      * @throws PendingChangeException if it affects a table that has a pending change
      */
     public <T> T executeEdit(Function<CatalogEditor, T> body) {
-        return manager.executeBlocking(transaction -> applyEdit(createEditor(transaction), body));
+        return executeTransaction(transaction -> applyEdit(createEditor(transaction), body));
     }
 
     /** Like {@link #executeEdit(Function)}, but waits at most {@code lockWaitTimeout} for another edit or a row lock. */
     public <T> T executeEdit(Duration lockWaitTimeout, Function<CatalogEditor, T> body) {
-        return manager.executeBlocking(transaction -> {
+        return executeTransaction(transaction -> {
             transaction.setLockWaitTimeout(lockWaitTimeout);
             return applyEdit(createEditor(transaction), body);
         });
@@ -41,7 +53,7 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      * preparation} makes for its result.
      */
     public <T> T prepareEdit(Function<CatalogEditor, T> body, BiConsumer<CatalogEditor, T> preparation) {
-        return manager.executeBlocking(transaction -> {
+        return executeTransaction(transaction -> {
             CatalogEditor editor = createEditor(transaction);
             Savepoint savepoint = transaction.createSavepoint();
             T result = applyEdit(editor, body);
@@ -61,19 +73,30 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      * result. Each attempt increments {@code attemptCount}. From the second on, the write excludes other edits and new
      * table locks, so that they cannot make it fail again.
      */
-    public <T> T executeWriteAndEdit(AtomicInteger attemptCount, Function<Transaction, T> rowWriter, BiFunction<CatalogEditor, T, ?> edit) {
+    public <T> T executeWriteAndEdit(
+            AtomicInteger attemptCount, Function<Transaction, T> rowWriter, BiFunction<CatalogEditor, T, ?> edit) {
         return BlockingTransactions.executeStatements(manager, IsolationLevel.READ_COMMITTED, transaction -> {
             if (attemptCount.incrementAndGet() > 1) {
                 transaction.setStatementKind(StatementKind.QUERY);
-                BlockingTransactions.executeStatement(transaction, this::createEditor);
+                executeStatement(transaction, this::createEditor);
             }
             transaction.setStatementKind(StatementKind.APPEND);
-            T result = BlockingTransactions.executeStatement(transaction, rowWriter);
+            T result = executeStatement(transaction, rowWriter);
             transaction.setStatementKind(StatementKind.QUERY);
-            BlockingTransactions.executeStatement(
+            executeStatement(
                     transaction, _ -> applyEdit(createEditor(transaction), editor -> edit.apply(editor, result)));
             return result;
         });
+    }
+
+    private <T> T executeTransaction(Function<Transaction, T> body) {
+        return BlockingTransactions.executeStatements(
+                manager, IsolationLevel.SERIALIZABLE, transaction -> executeStatement(transaction, body));
+    }
+
+    private <T> T executeStatement(Transaction transaction, Function<Transaction, T> body) {
+        return BlockingTransactions.executeStatement(
+                transaction, future -> BlockingTransactions.awaitInterruptibly(future, interruptCheck), body);
     }
 
     private CatalogEditor createEditor(Transaction transaction) {

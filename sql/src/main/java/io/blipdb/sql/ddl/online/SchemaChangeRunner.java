@@ -58,11 +58,16 @@ final class SchemaChangeRunner {
      * cancelled.
      */
     boolean executeStep() {
+        return executeStep(() -> {});
+    }
+
+    /** Cancels the change if {@code interruptCheck} throws an {@link SqlException} before its publication commits. */
+    boolean executeStep(Runnable interruptCheck) {
         try {
             if (commitBatch()) {
                 return true;
             }
-            publishChange();
+            publishChange(interruptCheck);
         } catch (TransactionException failure) {
             switch (failure.getReason()) {
                 case NOT_PRIMARY, OUTCOME_UNKNOWN -> throw failure;
@@ -84,7 +89,7 @@ final class SchemaChangeRunner {
 
     /** Discards the target and its data, unless the change has ended already. */
     void cancelChange(SqlException error) {
-        endChange("cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
+        endChange(transactions, "cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
             if (change.isMigration()) {
                 CollationMigration.recordFailure(
@@ -141,8 +146,8 @@ final class SchemaChangeRunner {
         return false;
     }
 
-    private void publishChange() {
-        endChange("published", (editor, table) -> {
+    private void publishChange(Runnable interruptCheck) {
+        endChange(transactions.withInterruptCheck(interruptCheck), "published", (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
             if (change.isMigration()) {
                 // Its foreign keys are valid again only once all tables of the group are replaced.
@@ -154,8 +159,9 @@ final class SchemaChangeRunner {
         });
     }
 
-    private void endChange(String outcome, BiConsumer<CatalogEditor, Table> edit) {
-        List<QualifiedName> endedNames = transactions.executeEdit(editor -> {
+    private void endChange(
+            CatalogTransactions editTransactions, String outcome, BiConsumer<CatalogEditor, Table> edit) {
+        List<QualifiedName> endedNames = editTransactions.executeEdit(editor -> {
             List<Table> tables = findChangingTables(editor.getOriginalCatalog());
             for (Table table : tables) {
                 editor.endPendingChange(table.getQualifiedName());

@@ -111,7 +111,7 @@ public final class SchemaChanges {
     }
 
     private static void executeSteps(SchemaChangeRunner runner, Runnable interruptCheck) {
-        while (runner.executeStep()) {
+        while (runner.executeStep(interruptCheck)) {
             try {
                 interruptCheck.run();
             } catch (SqlException interruption) {

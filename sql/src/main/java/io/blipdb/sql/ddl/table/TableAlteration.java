@@ -3,15 +3,12 @@ package io.blipdb.sql.ddl.table;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Booleans;
-import java.util.function.BooleanSupplier;
-import io.blipdb.sql.catalog.ValueSource;
-import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -28,9 +25,12 @@ import io.blipdb.sql.parser.tree.AlterAction.SetOptions;
 import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -95,7 +95,8 @@ public final class TableAlteration {
     }
 
     /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */
-    public static void rejectImplicitZeroDates(Table table, Table target, BooleanSupplier hasRows, EvaluationContext context) {
+    public static void rejectImplicitZeroDates(
+            Table table, Table target, BooleanSupplier hasRows, EvaluationContext context) {
         if (!context.isStrict() || !context.hasSqlMode("NO_ZERO_DATE")) {
             return;
         }

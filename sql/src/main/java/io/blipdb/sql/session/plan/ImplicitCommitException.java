@@ -35,7 +35,9 @@ public final class ImplicitCommitException extends SqlException {
         return switch (error.getCode()) {
             case PARSE_ERROR,
                     NO_DB_ERROR,
-                    NONUNIQ_TABLE, UNRESOLVED_TABLE_LOCK, INCORRECT_GLOBAL_LOCAL_VAR,
+                    NONUNIQ_TABLE,
+                    UNRESOLVED_TABLE_LOCK,
+                    INCORRECT_GLOBAL_LOCAL_VAR,
                     UNKNOWN_SYSTEM_VARIABLE,
                     UNKNOWN_COLLATION,
                     UNKNOWN_CHARACTER_SET,

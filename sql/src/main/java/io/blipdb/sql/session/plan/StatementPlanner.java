@@ -135,7 +135,8 @@ public final class StatementPlanner {
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
     }
 
-    private ExecutableStatement createExecutableOrDenyAccess(Statement syntax, SessionPlanningContext context, PlanRequest request) {
+    private ExecutableStatement createExecutableOrDenyAccess(
+            Statement syntax, SessionPlanningContext context, PlanRequest request) {
         try {
             return createExecutable(syntax, context);
         } catch (SqlException error) {

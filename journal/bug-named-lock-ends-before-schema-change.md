@@ -1,0 +1,11 @@
+# A named lock ended before its holder's schema change
+
+**Found by** an independent test of the core.
+
+**Symptom.** A client that held `GET_LOCK` disconnected during `ALTER TABLE`. The next holder saw the old definition, and the change committed seconds later.
+
+**Cause.** Since [an earlier fix](bug-graceful-stop-cancels-schema-change.md), any close ended the session and left its change to `SchemaChangeRecovery`.
+
+**Fix.** The session finishes the change before it ends, unless its node stops. The locks of a node that stops or fails still end before another node has finished the change.
+
+**Test.** `DefinitionInterruptionTest.namedLockOfAClosedConnectionLastsUntilItsChangeEnds`.
