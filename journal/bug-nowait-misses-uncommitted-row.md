@@ -11,6 +11,6 @@
 **Test.** `CurrentReadTest.nowaitFailsForAnUncommittedRowInItsRange`.
 
 **Cost.** A lock on an absent key in the range gives that error too, unlike in InnoDB and 0.2.0, because the lock table cannot tell it from an insert.
-That is the known issue `nowait_fails_for_absent_key`.
+That was [fixed later](bug-nowait-fails-for-absent-key.md).
 
-At `READ COMMITTED` the row is still missed, also without `NOWAIT` and on the writer's node, where MySQL 8.4 gives 3572 or waits. That is `read_committed_lock_misses_open_insert`.
+At `READ COMMITTED` the row is still missed, also without `NOWAIT` and on the writer's node, where MySQL 8.4 gives 3572 or waits. That was [fixed later](bug-read-committed-lock-misses-open-insert.md) too.

@@ -8,6 +8,8 @@ both wait until the `DELETE` gets 1205. MySQL makes `LOCK TABLES` wait instead.
 **Cause.** `LOCK TABLES` neither locks the child tables nor waits for their row locks, and deadlock detection does not see a wait for a table lock.
 In 0.2.0 this order succeeded at `REPEATABLE READ`, because [the read did not wait](bug-writer-reads-under-table-write-lock.md). That wrong answer was worse.
 
-**Open.** No fix was tried. `LOCK TABLES` would have to lock the tables that its foreign keys reach, as in MySQL.
+**Fix.** As in MySQL, `WRITE` also locks the tables that its cascades reach, and for reading their other children and their parents. The holder still gets 1100 for naming one.
 
-**Test.** `LockConflictKnownIssuesTest.tableLockHolderCascadesToARowOfAnEarlierWriter`, an expected failure.
+**Test.** `tableLockWaitsForTheWriterOfAChildRow` and `tableLockCoversTheTablesOfItsForeignKeys` of `CrossNodeLockTest`.
+
+**Cost.** `LOCK TABLES ... WRITE`, which dumps contain, blocks more sessions. At cluster version 1 it also blocks the reads of those tables.

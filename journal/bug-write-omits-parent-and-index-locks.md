@@ -10,8 +10,10 @@
 
 **Rejected.** A shared lock on the parent: it would exclude the increments of that row, and the sale that inserts a booking and then updates its event would deadlock.
 
-**Remains.** A write that sends no request, because its keys are generated or its row is locked already. Those are meant to need no further round.
+**Second fix.** A write whose keys are generated, or whose row is locked already, sent no request. It now does if it writes an index entry.
+A [large write](bug-large-insert-does-not-exclude.md) locks the new entries that fit in its request.
 
-**Test.** `CrossNodeLockTest.answeredWriteLocksItsParentAndItsIndexEntries` failed before. `TransactionKnownIssuesTest` shows the rest.
+**Test.** `answeredWriteLocksItsParentAndItsIndexEntries` and `writeWithoutALockRequestLocksItsParentAndItsIndexEntries` of `CrossNodeLockTest` failed before.
+Two tests of `ConcurrentWriteTest` and one of `PendingChangeTest` relied on the missing lock. One now counts the requests for a table without an index too, and the others race two autocommit statements.
 
-**Cost.** Larger requests, and no further round. Speed was not measured.
+**Cost.** Larger requests, and a round through the log for those two kinds of write. An insert of generated keys can now take part in the third [deadlock unlike InnoDB's](bug-writes-deadlock-unlike-innodb.md). Speed was not measured.

@@ -6,6 +6,8 @@ public enum LockMode {
     PLAIN,
     /** Like PLAIN at SERIALIZABLE, at every isolation level. */
     CERTIFIED,
+    /** Like CERTIFIED, and its wait policy applies to the uncommitted inserts of other transactions. It keeps no lock. */
+    CERTIFIED_AFTER_INSERTS,
     /** A foreign key's parent. Conflicts only with its deletion or a write to the columns of the mask. */
     REFERENCED,
     /** FOR SHARE. Conflicts with writes and exclusive reads of any column. */

@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import io.blipdb.replication.certification.Access;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap of the {@link LockTable}. Its decisions are part of the table's rules, so the limits are the same on
@@ -36,22 +37,24 @@ final class LockCapacity {
     }
 
     /** Like {@link #hasRoom}, for locks that a transaction can omit. They leave half of the table to the others. */
-    boolean hasRoomForOptionalLocks(LockHolder holder, List<Access> addedLocks) {
+    boolean hasRoomForOptionalLocks(@Nullable LockHolder holder, List<Access> addedLocks) {
         return hasRoomWithin(holder, addedLocks, MAX_LOCK_COUNT / 2, MAX_KEY_BYTES / 2);
     }
 
-    private boolean hasRoomWithin(LockHolder holder, List<Access> addedLocks, int maxLockCount, long maxKeyBytes) {
+    private boolean hasRoomWithin(
+            @Nullable LockHolder holder, List<Access> addedLocks, int maxLockCount, long maxKeyBytes) {
         long addedBytes = 0;
         for (Access lock : addedLocks) {
             addedBytes += lock.getKeyBytes();
         }
+        List<Lock> grantedLocks = holder == null ? List.of() : holder.grantedLocks;
         long excessCount = lockCount + addedLocks.size() - maxLockCount;
         long excessBytes = keyBytes + addedBytes - maxKeyBytes;
         return (excessCount <= 0 && excessBytes <= 0)
                 || (excessCount <= RESERVED_LOCK_COUNT
                         && excessBytes <= RESERVED_KEY_BYTES
-                        && holder.grantedLocks.size() + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
-                        && computeKeyBytes(holder) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
+                        && grantedLocks.size() + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
+                        && computeKeyBytes(grantedLocks) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
     }
 
     /** Returns whether the rule of cluster version 3 has admitted more than the later one would. */
@@ -69,9 +72,7 @@ final class LockCapacity {
         keyBytes -= lock.getKeyBytes();
     }
 
-    private static long computeKeyBytes(LockHolder holder) {
-        return holder.grantedLocks.stream()
-                .mapToLong(lock -> lock.access.getKeyBytes())
-                .sum();
+    private static long computeKeyBytes(List<Lock> locks) {
+        return locks.stream().mapToLong(lock -> lock.access.getKeyBytes()).sum();
     }
 }

@@ -114,7 +114,12 @@ public final class LockManager {
      * fill the table, and then lock whole indexes. The first locking statement of a transaction always may.
      */
     public boolean hasRoomForWrites(LockOwner owner, List<Access> locks) {
-        return !owner.holdsPromisedLocks || table.hasRoomForOptionalLocks(owner.id, locks);
+        return !owner.holdsPromisedLocks || hasRoomForOptionalLocks(owner, locks);
+    }
+
+    /** Like {@link #hasRoomForWrites}, without the exception for a first statement. */
+    public boolean hasRoomForOptionalLocks(LockOwner owner, List<Access> locks) {
+        return table.hasRoomForOptionalLocks(owner.id, locks);
     }
 
     /**
@@ -180,9 +185,14 @@ public final class LockManager {
         return denied;
     }
 
-    /** Returns whether a denied {@code range} has a key that another transaction has locked, and not only a gap. */
-    public boolean hasLockedKey(LockOwner owner, Access range) {
-        return table.hasLockedKey(owner.id, range);
+    /** Returns the conflicting locks that other transactions hold on single keys of {@code range}. */
+    public List<Access> listKeyLocks(LockOwner owner, Access range) {
+        return table.listKeyLocks(owner.id, range);
+    }
+
+    /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
+    public List<Access> listInsertLocks(LockOwner owner, List<Access> reads) {
+        return table.listInsertLocks(owner.id, reads);
     }
 
     public Availability getAvailability(LockOwner owner, Access lock) {

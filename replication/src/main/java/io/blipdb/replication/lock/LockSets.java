@@ -24,7 +24,8 @@ public final class LockSets {
             .thenComparing(
                     Access::end,
                     Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
-            .thenComparing(RowLockMode::of, Comparator.reverseOrder());
+            .thenComparing(RowLockMode::of, Comparator.reverseOrder())
+            .thenComparing(InsertLocks::isInsertLock);
 
     private LockSets() {}
 
@@ -39,7 +40,11 @@ public final class LockSets {
         for (Access access : sorted) {
             if (access.kind() != AccessKind.UNCERTIFIED_WRITE
                     && (locks.isEmpty() || !covers(locks.getLast(), access))) {
-                locks.add(new Access(RowLockMode.of(access).getKind(), access.key(), access.end(), ColumnMask.ALL));
+                locks.add(
+                        InsertLocks.isInsertLock(access)
+                                ? access
+                                : new Access(
+                                        RowLockMode.of(access).getKind(), access.key(), access.end(), ColumnMask.ALL));
             }
         }
         if (fitsRequest(locks)) {
@@ -65,7 +70,8 @@ public final class LockSets {
         return countFittingLocks(locks) == locks.size();
     }
 
-    private static int countFittingLocks(List<Access> locks) {
+    /** Returns how many of the first {@code locks} fit in a request. */
+    public static int countFittingLocks(List<Access> locks) {
         int maxCount = Math.min(locks.size(), MAX_LOCK_COUNT);
         long weightBytes = 0;
         for (int index = 0; index < maxCount; index++) {
@@ -100,7 +106,9 @@ public final class LockSets {
                 : accessEnd == null
                         ? Arrays.compareUnsigned(access.key(), end) < 0
                         : Arrays.compareUnsigned(accessEnd, end) <= 0;
-        return contains && RowLockMode.of(lock).includes(RowLockMode.of(access));
+        return contains
+                && RowLockMode.of(lock).includes(RowLockMode.of(access))
+                && (InsertLocks.isInsertLock(lock) || !InsertLocks.isInsertLock(access));
     }
 
     private static List<Access> coverByRanges(List<Access> locks) {

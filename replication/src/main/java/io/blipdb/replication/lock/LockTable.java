@@ -1,9 +1,13 @@
 package io.blipdb.replication.lock;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -12,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -70,8 +75,7 @@ final class LockTable {
 
     /** See {@link LockCapacity#hasRoomForOptionalLocks}. */
     boolean hasRoomForOptionalLocks(long transactionId, List<Access> addedLocks) {
-        LockHolder holder = holders.findHolder(transactionId);
-        return holder == null || capacity.hasRoomForOptionalLocks(holder, addedLocks);
+        return capacity.hasRoomForOptionalLocks(holders.findHolder(transactionId), addedLocks);
     }
 
     Collection<LockHolder> getHolders() {
@@ -114,15 +118,32 @@ final class LockTable {
                         && !lock.mode.isCompatibleWith(mode));
     }
 
-    /** Returns whether another transaction holds a conflicting lock on a single key of {@code range}. */
-    boolean hasLockedKey(long transactionId, Access range) {
-        RowLockMode mode = RowLockMode.of(range);
-        return queues.hasLock(
-                range,
-                lock -> lock.holder.transactionId != transactionId
-                        && lock.isGranted
-                        && lock.access.end() == null
-                        && !lock.mode.isCompatibleWith(mode));
+    /**
+     * Returns the granted locks on single keys of {@code accesses} that match {@code predicate}. It changes nothing, so it
+     * traverses all locks once if the search for a range is not prepared.
+     */
+    Set<Lock> listKeyLocks(List<Access> accesses, Predicate<Lock> predicate) {
+        Predicate<Lock> isMatch = lock -> lock.isGranted && lock.access.end() == null && predicate.test(lock);
+        Set<Lock> matches = new LinkedHashSet<>();
+        RangeSet<RowKey> unpreparedRanges = TreeRangeSet.create();
+        for (Access access : accesses) {
+            if (queues.needsPreparation(access)) {
+                unpreparedRanges.add(Range.closedOpen(new RowKey(access.key()), new RowKey(access.getExclusiveEnd())));
+            } else {
+                queues.forEachLock(access, lock -> {
+                    if (isMatch.test(lock)) {
+                        matches.add(lock);
+                    }
+                });
+            }
+        }
+        if (!unpreparedRanges.isEmpty()) {
+            getHolders().stream()
+                    .flatMap(holder -> holder.grantedLocks.stream())
+                    .filter(lock -> isMatch.test(lock) && unpreparedRanges.contains(new RowKey(lock.access.key())))
+                    .forEach(matches::add);
+        }
+        return matches;
     }
 
     /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */
@@ -254,9 +275,20 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        acquireEach(
-                holder,
-                hasCapacity(holder, request.locks()) ? request.locks() : LockSets.coverKeyspaces(request.locks()));
+        acquireEach(holder, fitToCapacity(holder, request.locks()));
+    }
+
+    private List<Access> fitToCapacity(LockHolder holder, List<Access> requestedLocks) {
+        boolean omitsInserts = !capacity.hasRoomForOptionalLocks(holder, requestedLocks)
+                && requestedLocks.stream().filter(InsertLocks::isInsertLock).count() > InsertLocks.MAX_GUARANTEED_COUNT;
+        List<Access> locks = omitsInserts ? omitLocks(requestedLocks, InsertLocks::isInsertLock) : requestedLocks;
+        return hasCapacity(holder, locks)
+                ? locks
+                : LockSets.coverKeyspaces(omitLocks(locks, InsertLocks::isWaitOnlyLock));
+    }
+
+    private static List<Access> omitLocks(List<Access> locks, Predicate<Access> isOmitted) {
+        return locks.stream().filter(isOmitted.negate()).toList();
     }
 
     /** Without capacity, a transaction takes whole keyspaces instead of further keys. */
@@ -329,9 +361,11 @@ final class LockTable {
                 return false;
             }
         }
-        var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
-        grantLock(lock);
-        addLock(lock);
+        if (!InsertLocks.isWaitOnlyLock(access)) {
+            var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
+            grantLock(lock);
+            addLock(lock);
+        }
         return true;
     }
 
@@ -472,8 +506,12 @@ final class LockTable {
 
     private void grantAwaitedLock(Lock lock) {
         lock.holder.awaitedLock = null;
-        queues.removeWaiter(lock);
-        grantLock(lock);
+        if (InsertLocks.isWaitOnlyLock(lock.access)) {
+            removeLock(lock);
+        } else {
+            queues.removeWaiter(lock);
+            grantLock(lock);
+        }
     }
 
     private void grantLock(Lock lock) {

@@ -2,7 +2,9 @@ package io.blipdb.replication.lock;
 
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -39,10 +41,27 @@ final class SharedLockTable {
                         || current.hasConflict(transactionId, access, true));
     }
 
-    /** A request for {@code range} has prepared the search, unless many other locks have been taken since. */
-    boolean hasLockedKey(long transactionId, Access range) {
-        return readOptimistically(
-                current -> !current.getQueues().needsPreparation(range) && current.hasLockedKey(transactionId, range));
+    /** See {@link LockManager#listKeyLocks}. */
+    List<Access> listKeyLocks(long transactionId, Access range) {
+        RowLockMode mode = RowLockMode.of(range);
+        Predicate<Lock> isConflict =
+                lock -> lock.holder.transactionId != transactionId && !lock.mode.isCompatibleWith(mode);
+        return readTable(current -> current.listKeyLocks(List.of(range), isConflict)).stream()
+                .map(lock -> lock.access)
+                .toList();
+    }
+
+    /** See {@link LockManager#listInsertLocks}. */
+    List<Access> listInsertLocks(long transactionId, List<Access> reads) {
+        if (!readOptimistically(current -> reads.stream().anyMatch(current.getQueues()::mayHaveLock))) {
+            return List.of();
+        }
+        Predicate<Lock> isInsert =
+                lock -> lock.holder.transactionId != transactionId && InsertLocks.isInsertLock(lock.access);
+        Map<LockHolder, Access> locksByHolder = new LinkedHashMap<>();
+        readTable(current -> current.listKeyLocks(reads, isInsert))
+                .forEach(lock -> locksByHolder.putIfAbsent(lock.holder, lock.access));
+        return List.copyOf(locksByHolder.values());
     }
 
     boolean hasHolder(long transactionId, Predicate<LockHolder> predicate) {

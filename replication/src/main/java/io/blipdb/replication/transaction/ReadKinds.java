@@ -15,7 +15,7 @@ final class ReadKinds {
     static @Nullable AccessKind getKind(LockMode mode, IsolationLevel level, TransactionSnapshot snapshot) {
         return switch (mode) {
             case SHARED, EXCLUSIVE -> getLockingKind(mode);
-            case CERTIFIED -> AccessKind.READ;
+            case CERTIFIED, CERTIFIED_AFTER_INSERTS -> AccessKind.READ;
             case REFERENCED -> AccessKind.REFERENCE;
             case PLAIN ->
                 switch (level) {

@@ -304,6 +304,9 @@ public final class ReplicatedTransaction implements Transaction {
         if (updateLocksAllowed && mode == LockMode.PLAIN) {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
         }
+        if (mode == LockMode.CERTIFIED_AFTER_INSERTS) {
+            getData().getLocks().claimGapRead(key, null, waitPolicy);
+        }
         AccessKind kind = getAccessKind(mode);
         return kind == null && data == null
                 ? snapshot.readValue(key)
@@ -325,7 +328,12 @@ public final class ReplicatedTransaction implements Transaction {
             return snapshot.openCursor(range, null);
         }
         return getData()
-                .openCursor(range, columnMask, waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : kind, waitPolicy);
+                .openCursor(
+                        range,
+                        columnMask,
+                        waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : kind,
+                        waitPolicy,
+                        mode == LockMode.CERTIFIED_AFTER_INSERTS);
     }
 
     @Override

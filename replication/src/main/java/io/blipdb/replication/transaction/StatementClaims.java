@@ -22,6 +22,18 @@ final class StatementClaims {
     /** They take no implicit lock, because their rows do, but they wait for a lock on a range of their index. */
     final List<Access> indexEntries = new ArrayList<>();
 
+    /** The insert locks of the new unique keys, including keys that the transaction has locked while they were absent. */
+    final List<Access> insertedKeys = new ArrayList<>();
+
+    /** The insert locks of the new {@link #indexEntries}. */
+    final List<Access> insertedEntries = new ArrayList<>();
+
+    /** The absent keys and ranges that locking reads do not lock. They wait for the uncommitted inserts there. */
+    final List<Access> gapReads = new ArrayList<>();
+
+    /** Like {@link #gapReads}, for NOWAIT reads. */
+    final List<Access> immediateGapReads = new ArrayList<>();
+
     /** The keys and ranges of NOWAIT reads. */
     final List<Access> immediateLocks = new ArrayList<>();
 
@@ -84,6 +96,14 @@ final class StatementClaims {
         }
     }
 
+    /** Beyond the limit, certification alone covers an insert into {@code read}. */
+    void addGapRead(Access read, boolean isImmediate) {
+        List<Access> reads = isImmediate ? immediateGapReads : gapReads;
+        if (reads.size() < LockSets.MAX_LOCK_COUNT) {
+            reads.add(read);
+        }
+    }
+
     boolean hasReads() {
         return !readKeys.isEmpty() || !ranges.isEmpty();
     }
@@ -92,6 +112,9 @@ final class StatementClaims {
         return !hasReads()
                 && writtenKeys.isEmpty()
                 && indexEntries.isEmpty()
+                && insertedKeys.isEmpty()
+                && gapReads.isEmpty()
+                && immediateGapReads.isEmpty()
                 && immediateLocks.isEmpty()
                 && currentReads.isEmpty();
     }
@@ -103,12 +126,20 @@ final class StatementClaims {
         }
     }
 
+    void clearGapReads() {
+        gapReads.clear();
+        immediateGapReads.clear();
+    }
+
     void clear() {
         if (!isEmpty()) {
             readKeys.clear();
             ranges.clear();
             writtenKeys.clear();
             indexEntries.clear();
+            insertedKeys.clear();
+            insertedEntries.clear();
+            clearGapReads();
             immediateLocks.clear();
             currentReads.clear();
         }

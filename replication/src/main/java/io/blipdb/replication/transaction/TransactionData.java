@@ -82,13 +82,18 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     /** Opens a cursor whose traversed range is recorded as {@code kind}, or not at all if that is null. */
-    Cursor openCursor(MergingCursor.Range range, long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy) {
+    Cursor openCursor(
+            MergingCursor.Range range,
+            long columnMask,
+            @Nullable AccessKind kind,
+            LockWaitPolicy policy,
+            boolean awaitsInserts) {
         locks.getClaims().skipsLockedRows |= policy == LockWaitPolicy.SKIP_LOCKED;
         reserveReadMemory();
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
             updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));
         }
-        return snapshot.openCursor(range, new Scan(columnMask, kind, policy));
+        return snapshot.openCursor(range, new Scan(columnMask, kind, policy, awaitsInserts));
     }
 
     /** The rest of each open scan is locked now, because a row that changed later could not be read again. */
@@ -123,6 +128,7 @@ final class TransactionData implements TransactionLocks.Statement {
         TableEntry entry = getTable().getEntry(key);
         if (readValue(entry, ColumnMask.EXISTENCE) == null) {
             lockAndWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null);
+            locks.claimInsert(key, true);
             return true;
         }
         locks.getClaims().addWrite(entry, entry.createAccess(locks.getDuplicateLockKind(), ColumnMask.ALL));
@@ -133,6 +139,9 @@ final class TransactionData implements TransactionLocks.Statement {
     void writeIndexEntry(byte[] key, byte @Nullable [] value) {
         locks.getClaims()
                 .addIndexEntry(addWrite(getTable().getEntry(key), AccessKind.WRITE, ColumnMask.ALL, value, null));
+        if (value != null) {
+            locks.claimInsert(key, false);
+        }
     }
 
     void writeUncertified(byte[] key, byte[] value) {
@@ -363,11 +372,13 @@ final class TransactionData implements TransactionLocks.Statement {
         private final long columnMask;
         private final @Nullable AccessKind kind;
         private final LockWaitPolicy policy;
+        private final boolean awaitsInserts;
 
-        Scan(long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy) {
+        Scan(long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy, boolean awaitsInserts) {
             this.columnMask = columnMask;
             this.kind = kind;
             this.policy = policy;
+            this.awaitsInserts = awaitsInserts;
         }
 
         @Override
@@ -382,10 +393,12 @@ final class TransactionData implements TransactionLocks.Statement {
 
         @Override
         public void lockRange(byte[] from, byte[] to) {
-            if (kind != null
-                    && !kind.isColumnRead()
-                    && policy == LockWaitPolicy.WAIT
-                    && Arrays.compareUnsigned(from, to) < 0) {
+            if (policy != LockWaitPolicy.WAIT || Arrays.compareUnsigned(from, to) >= 0) {
+                return;
+            }
+            if (awaitsInserts) {
+                locks.claimGapRead(from, to, policy);
+            } else if (kind != null && !kind.isColumnRead()) {
                 locks.claimRead(new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE), policy);
             }
         }
@@ -397,6 +410,9 @@ final class TransactionData implements TransactionLocks.Statement {
             }
             locks.getClaims().rowCount += entryCount;
             if (Arrays.compareUnsigned(from, to) < 0) {
+                if (awaitsInserts) {
+                    locks.claimGapRead(from, to, policy);
+                }
                 TableEntry entry = getTable().getEntry(from, to);
                 if (kind.isColumnRead()) {
                     addRead(entry, kind, columnMask);

@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static io.blipdb.replication.transaction.StatementClaims.concat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
@@ -14,6 +15,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.InsertLocks;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockOwner;
@@ -21,9 +23,11 @@ import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,9 @@ final class TransactionLocks {
 
     /** A statement of any size does so once it has been executed in vain this often. */
     private static final int MAX_STALE_EXECUTION_COUNT = 2;
+
+    /** One wait covers all earlier inserts into what a statement has read. The limit keeps later ones from starving it. */
+    private static final int MAX_INSERT_WAIT_COUNT = 2;
 
     private static final long MAX_UPDATE_LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -87,6 +94,7 @@ final class TransactionLocks {
     private boolean hasBarrier = true;
 
     private int staleExecutionCount;
+    private int insertWaitCount;
     private long statementStartSeqno;
 
     TransactionLocks(
@@ -113,6 +121,7 @@ final class TransactionLocks {
         hasAwaitedHolders = false;
         followsLogRound = false;
         staleExecutionCount = 0;
+        insertWaitCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
 
@@ -151,6 +160,29 @@ final class TransactionLocks {
                 && staleExecutionCount < MAX_STALE_EXECUTION_COUNT) {
             claims.addCurrentRead(access);
         }
+    }
+
+    /** Claims a locking read's absent {@code key}, or its range up to {@code end}, which gets no lock. */
+    void claimGapRead(byte[] key, byte @Nullable [] end, LockWaitPolicy policy) {
+        // The replay of a move must not wait for an insert that followed the original read.
+        if (policy != LockWaitPolicy.SKIP_LOCKED && !settings.skipsUnheldRows()) {
+            var read = new Access(AccessKind.READ, key, end, ColumnMask.EXISTENCE);
+            claims.addGapRead(read, policy == LockWaitPolicy.NOWAIT);
+            // The inserter may commit between the snapshot and the search for its lock.
+            claimCurrentRead(read);
+        }
+    }
+
+    /** Claims the insert lock of {@code key}. No client can observe the uncommitted insert of a single statement. */
+    void claimInsert(byte[] key, boolean isUnique) {
+        List<Access> inserts = isUnique ? claims.insertedKeys : claims.insertedEntries;
+        if (excludesReaders() && hasInsertLocks() && inserts.size() < LockSets.MAX_LOCK_COUNT) {
+            inserts.add(InsertLocks.createInsertLock(key));
+        }
+    }
+
+    private boolean hasInsertLocks() {
+        return services.appliedState().getClusterVersion() >= VersionRange.VERSION_4;
     }
 
     RowReservation beginReservation(long rowCount, AccessKind kind) {
@@ -229,7 +261,8 @@ final class TransactionLocks {
             return ReplicatedTransaction.COMPLETED;
         }
         isConfirming = true;
-        return new Confirmation(isExecuting).lockReads();
+        var confirmation = new Confirmation(isExecuting);
+        return confirmation.awaitInserts(confirmation::lockReads);
     }
 
     /** Returns whether the current statement's locking reads, and its writes with them, exclude across nodes. */
@@ -238,12 +271,12 @@ final class TransactionLocks {
     }
 
     /** Like {@link #excludesReaders}, for a statement without a locking read. A guarded delta never excludes. */
-    private boolean excludesInserters() {
-        List<Access> keys = claims.writtenKeys;
-        if (keys.isEmpty() || keys.size() > LARGE_ROW_COUNT || keys.getFirst().kind() == AccessKind.DELTA) {
+    private boolean excludesInserters(List<Access> writeLocks) {
+        if (writeLocks.isEmpty() || writeLocks.getFirst().kind() == AccessKind.DELTA) {
             return false;
         }
-        return settings.getStatementKind() == StatementKind.WRITE;
+        return settings.getStatementKind() == StatementKind.WRITE
+                || (settings.getStatementKind() == StatementKind.APPEND && !claims.indexEntries.isEmpty());
     }
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
@@ -297,11 +330,43 @@ final class TransactionLocks {
         }
         if (deniedLocks == null || !deniedLocks.contains(access)) {
             claims.immediateLocks.add(access);
-        } else if (access.end() == null || manager.hasLockedKey(settings.getLockOwner(), access)) {
-            isConfirming = true;
-            throw new TransactionException(Reason.LOCK_NOT_AVAILABLE, "The row is locked");
+        } else if (access.end() == null) {
+            throw refuseLockedRow();
+        } else {
+            claimBetweenAbsentKeys(access);
         }
         return false;
+    }
+
+    /** Fails if a denied {@code range} has a locked row, and otherwise claims it without its locked absent keys. */
+    private void claimBetweenAbsentKeys(Access range) {
+        Set<byte[]> absentKeys = new TreeSet<>(Arrays::compareUnsigned);
+        for (Access lock : manager.listKeyLocks(settings.getLockOwner(), range)) {
+            if (!hasInsertLocks() || InsertLocks.isInsertLock(lock) || snapshot.readValue(lock.key()) != null) {
+                throw refuseLockedRow();
+            }
+            absentKeys.add(lock.key());
+        }
+        byte[] start = range.key();
+        for (byte[] key : absentKeys) {
+            claimSubrange(range, start, key);
+            start = Keys.getSuccessor(key);
+        }
+        if (!absentKeys.isEmpty()) {
+            claimSubrange(range, start, range.getExclusiveEnd());
+            claimCurrentRead(range.toRead());
+        }
+    }
+
+    private void claimSubrange(Access range, byte[] start, byte[] end) {
+        if (Arrays.compareUnsigned(start, end) < 0) {
+            claimRead(new Access(range.kind(), start, end, range.columnMask()), LockWaitPolicy.NOWAIT);
+        }
+    }
+
+    private TransactionException refuseLockedRow() {
+        isConfirming = true;
+        return new TransactionException(Reason.LOCK_NOT_AVAILABLE, "The row is locked");
     }
 
     private CompletableFuture<@Nullable Void> requestAvailableLocks(List<Access> locks, int maxCount, long sinceSeqno) {
@@ -354,11 +419,42 @@ final class TransactionLocks {
             this.isExecuting = isExecuting;
         }
 
+        /**
+         * Waits for the transactions that have inserted into the gap reads, and then restarts the statement. Before the
+         * statement's barrier this node's lock table may be outdated, so the reads stay claimed for a second call.
+         */
+        CompletableFuture<@Nullable Void> awaitInserts(TransactionSnapshot.Step nextStep) {
+            if (claims.gapReads.isEmpty() && claims.immediateGapReads.isEmpty()) {
+                return nextStep.runStep();
+            }
+            List<Access> inserts = restartAllowed && insertWaitCount < MAX_INSERT_WAIT_COUNT
+                    ? manager.listInsertLocks(owner, claims.gapReads)
+                    : List.of();
+            if (!snapshot.needsBarrier()) {
+                if (!manager.listInsertLocks(owner, claims.immediateGapReads).isEmpty()) {
+                    throw refuseLockedRow();
+                }
+                claims.clearGapReads();
+            }
+            if (inserts.isEmpty()) {
+                return nextStep.runStep();
+            }
+            insertWaitCount++;
+            List<Access> locks = inserts.stream()
+                    .map(insert -> InsertLocks.createWaitOnlyLock(insert.key()))
+                    .toList();
+            return acquireLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
+                throw statement.restartOnLatestSnapshot();
+            });
+        }
+
         CompletableFuture<@Nullable Void> lockReads() {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
             }
-            boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters()) && !exceedsLockTable();
+            List<Access> writeLocks = excludesReaders() ? listLockedWrites() : List.of();
+            boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters(writeLocks))
+                    && !exceedsLockTable(writeLocks);
             if (locksPlainReads()) {
                 reads = concat(reads, listPlainReads());
             } else if (!excludes) {
@@ -366,10 +462,10 @@ final class TransactionLocks {
             }
             hasLockedReads = true;
             promisesReads = excludes && claims.hasReads();
-            // Its few writes travel with the request, so that no later lock of another node can fail this holder.
-            boolean locksWrites = excludes && claims.writtenKeys.size() <= LARGE_ROW_COUNT;
+            // Its writes travel with the request, so that no later lock of another node can fail this holder.
+            boolean locksWrites = excludes && !writeLocks.isEmpty();
             List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
-            List<Access> accesses = locksWrites ? concat(reads, listLockedWrites()) : reads;
+            List<Access> accesses = locksWrites ? concat(reads, writeLocks) : reads;
             LockPurpose purpose = excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS;
             // A range in place of held keys would wait for the rows between them, which SKIP LOCKED has skipped.
             List<Access> missing = manager.omitHeld(owner, accesses, purpose);
@@ -379,17 +475,34 @@ final class TransactionLocks {
         }
 
         /** Returns whether the statement is a write that has to lock implicitly. A locking read never does. */
-        private boolean exceedsLockTable() {
-            return settings.getStatementKind() == StatementKind.WRITE
-                    && !manager.hasRoomForWrites(owner, concat(reads, listLockedWrites()));
+        private boolean exceedsLockTable(List<Access> writeLocks) {
+            return switch (settings.getStatementKind()) {
+                case WRITE -> !manager.hasRoomForWrites(owner, concat(reads, writeLocks));
+                case APPEND -> !claims.hasReads() && !manager.hasRoomForOptionalLocks(owner, writeLocks);
+                default -> false;
+            };
         }
 
-        /** With its index entries, a write excludes a locking read by those indexes, and the DELETE of its parent. */
+        /**
+         * With its index entries, a write excludes a locking read by those indexes, and the DELETE of its parent. A large
+         * write locks as many of its inserts as fit in the request, if the table has room for them.
+         */
         private List<Access> listLockedWrites() {
-            if (claims.writtenKeys.size() + claims.indexEntries.size() <= LARGE_ROW_COUNT) {
-                return concat(claims.writtenKeys, claims.indexEntries);
+            List<Access> inserts = concat(claims.insertedKeys, claims.insertedEntries);
+            int keyCount = Math.max(claims.writtenKeys.size(), claims.insertedKeys.size());
+            if (keyCount + claims.indexEntries.size() <= InsertLocks.MAX_GUARANTEED_COUNT) {
+                return InsertLocks.mergeLocks(concat(claims.writtenKeys, claims.indexEntries), inserts);
             }
-            return claims.writtenKeys.size() <= LARGE_ROW_COUNT ? claims.writtenKeys : List.of();
+            List<Access> keyLocks = keyCount <= InsertLocks.MAX_GUARANTEED_COUNT
+                    ? InsertLocks.mergeLocks(claims.writtenKeys, claims.insertedKeys)
+                    : List.of();
+            List<Access> locks = InsertLocks.mergeLocks(keyLocks, inserts);
+            List<Access> request = concat(reads, locks);
+            int fittingCount = LockSets.countFittingLocks(request);
+            return fittingCount > reads.size() + keyLocks.size()
+                            && manager.hasRoomForOptionalLocks(owner, request.subList(0, fittingCount))
+                    ? request.subList(reads.size(), fittingCount)
+                    : keyLocks;
         }
 
         private CompletableFuture<@Nullable Void> lockImmediately() {
@@ -434,10 +547,10 @@ final class TransactionLocks {
         /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */
         private CompletableFuture<@Nullable Void> awaitBarrier() {
             if (!snapshot.needsBarrier() && (hasBarrier || statement.hasOwnWrites())) {
-                return validateClaims();
+                return awaitInserts(this::validateClaims);
             }
             hasBarrier = true;
-            return continueAfter(snapshot.requestBarrier(), this::validateClaims);
+            return continueAfter(snapshot.requestBarrier(), () -> awaitInserts(this::validateClaims));
         }
 
         @SuppressWarnings("ReferenceEquality")

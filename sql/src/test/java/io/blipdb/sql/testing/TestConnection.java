@@ -116,6 +116,17 @@ public final class TestConnection implements AutoCloseable {
         client.setCommitListener(listener);
     }
 
+    /** Returns once the autocommit write {@code sql} waits for {@code permit}. Its locks are implicit, and it has no retry. */
+    public CompletableFuture<TestResult> executeUntilCommit(String sql, CompletableFuture<?> permit) {
+        execute("SET wsrep_retry_autocommit = 0");
+        var hasExecuted = new CompletableFuture<Boolean>();
+        setCommitListener((_, _) -> hasExecuted.complete(true));
+        setCommitPermit(permit);
+        CompletableFuture<TestResult> result = submit(sql);
+        CompletableFuture.anyOf(hasExecuted, result).join();
+        return result;
+    }
+
     /** Returns each row as its values joined by {@code |}, with {@code NULL} for SQL NULL. */
     public List<String> query(String sql) {
         return execute(sql).rows().stream()

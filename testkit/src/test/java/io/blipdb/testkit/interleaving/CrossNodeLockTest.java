@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Row, table and named locks between sessions on different nodes. */
 @Timeout(300)
 class CrossNodeLockTest {
+    private static final int TABLE_NOT_LOCKED = 1100;
     private static final int LOCK_WAIT_TIMEOUT = 1205;
     private static final int NAMED_LOCK_DEADLOCK = 3058;
 
@@ -125,6 +126,62 @@ class CrossNodeLockTest {
 
         assertThat(tryStatement(second, insert).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
         cluster.executeScript(first, "UPDATE seat SET buyer = 1 WHERE id = 1; COMMIT");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    INSERT INTO ticket (seat_id) VALUES (2) | DELETE FROM seat WHERE id = 2
+                    SELECT id FROM ticket WHERE id = 1 FOR UPDATE; UPDATE ticket SET buyer = 7 WHERE id = 1 | SELECT id FROM ticket WHERE buyer = 7 FOR UPDATE
+                    """)
+    void writeWithoutALockRequestLocksItsParentAndItsIndexEntries(String write, String otherStatement) {
+        cluster.executeScript(first, """
+                CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, seat_id INT, buyer INT, KEY (buyer),
+                    FOREIGN KEY (seat_id) REFERENCES seat (id) ON DELETE CASCADE);
+                INSERT INTO ticket VALUES (1, 1, 0);
+                BEGIN;
+                """ + write);
+        cluster.executeStatement(second, "BEGIN");
+
+        assertThat(tryStatement(second, otherStatement).errorNumber())
+                .as("the other statement")
+                .isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    void tableLockWaitsForTheWriterOfAChildRow() {
+        createChildTables();
+        cluster.executeScript(
+                first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; UPDATE ticket SET buyer = 1");
+
+        assertThat(tryStatement(second, "LOCK TABLES seat WRITE").errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
+
+        cluster.executeScript(first, "SELECT buyer FROM seat WHERE id = 2; COMMIT");
+        cluster.executeScript(second, "LOCK TABLES seat WRITE; DELETE FROM seat WHERE id = 1");
+        assertThat(tryStatement(second, "SELECT * FROM ticket").errorNumber()).isEqualTo(TABLE_NOT_LOCKED);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            seat WRITE, SELECT * FROM ticket, 1205
+            seat WRITE, SELECT * FROM review, 0
+            seat WRITE, DELETE FROM review, 1205
+            seat READ, DELETE FROM ticket, 0
+            ticket WRITE, SELECT * FROM seat, 0
+            ticket WRITE, UPDATE seat SET buyer = 1, 1205
+            ticket WRITE, DELETE FROM review, 0
+            """)
+    void tableLockCoversTheTablesOfItsForeignKeys(String lock, String otherStatement, int expectedError) {
+        createChildTables();
+        cluster.executeStatement(first, "LOCK TABLES " + lock);
+
+        assertThat(tryStatement(second, otherStatement).errorNumber()).isEqualTo(expectedError);
+    }
+
+    private void createChildTables() {
+        cluster.executeScript(first, """
+                CREATE TABLE ticket (id INT PRIMARY KEY, buyer INT, FOREIGN KEY (id) REFERENCES seat (id) ON DELETE CASCADE);
+                CREATE TABLE review (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES seat (id));
+                INSERT INTO ticket VALUES (1, 0)""");
     }
 
     private Response tryStatement(SimulatedConnection connection, String sql) {

@@ -37,23 +37,6 @@ class LockConflictKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "table_lock_deadlocks_through_foreign_key", message = "the errors.*1205")
-    void tableLockHolderCascadesToARowOfAnEarlierWriter() {
-        cluster.executeScript(
-                first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; UPDATE ticket SET buyer = 1");
-        cluster.executeStatement(second, "SET innodb_lock_wait_timeout = 1, lock_wait_timeout = 1");
-        // MySQL makes LOCK TABLES wait for the writer, so it may time out here.
-        cluster.awaitResult(second.submitStatement("LOCK TABLES event WRITE"));
-
-        CompletableFuture<Response> read = startStatement(first, "SELECT price FROM event WHERE id = 20");
-        if (read.isDone()) {
-            commitAfter(first, read);
-        }
-
-        assertNoErrors(List.of(startStatement(second, "DELETE FROM event WHERE id = 10")));
-    }
-
-    @Test
     @ExpectedFailure(issue = "writes_deadlock_unlike_innodb", message = "the errors.*1213")
     void transactionsBeginWithEachOthersIgnoredDuplicate() {
         String insert = "INSERT IGNORE INTO event VALUES (%d, 0)";
@@ -103,15 +86,6 @@ class LockConflictKnownIssuesTest {
         }
 
         assertNoErrors(List.of(secondUpsert, thirdUpsert, lastUpsert));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "nowait_fails_for_absent_key", message = "the errors.*3572")
-    void nowaitLocksARangeWithALockedAbsentKey() {
-        cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 15 FOR UPDATE");
-        cluster.executeStatement(second, "BEGIN");
-
-        assertNoErrors(List.of(startStatement(second, "SELECT id FROM event WHERE id >= 10 FOR UPDATE NOWAIT")));
     }
 
     /** Returns once {@code sql} has ended or waits for a lock. */

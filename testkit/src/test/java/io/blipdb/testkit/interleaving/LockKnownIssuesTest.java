@@ -11,8 +11,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which the writes of an open transaction lock too few or too many keys. */
 @Timeout(300)
@@ -39,10 +37,10 @@ class LockKnownIssuesTest {
     @ExpectedFailure(issue = "large_insert_does_not_exclude", message = "the error of NOWAIT")
     void largeInsertExcludesOnAnotherNode() {
         String rows =
-                IntStream.range(10, 1011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
+                IntStream.range(10, 10_011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
         cluster.executeStatement(writer, "INSERT INTO d.stock VALUES " + rows);
 
-        assertIsLocked(10);
+        assertIsLocked(10_010);
     }
 
     /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */
@@ -79,19 +77,6 @@ class LockKnownIssuesTest {
         assertThat(cluster.awaitResult(second.submitStatement(sale)).errorNumber())
                 .as("the second sale")
                 .isEqualTo(1205);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"id = 3", "id > 2"})
-    @ExpectedFailure(issue = "read_committed_lock_misses_open_insert", message = "the error of NOWAIT.*but was: 0")
-    void nowaitAtReadCommittedFailsForAnUncommittedRow(String condition) {
-        cluster.executeStatement(writer, "INSERT INTO d.stock VALUES (3, 1)");
-        SimulatedConnection reader = cluster.openConnection(1);
-        cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN");
-        Response response = cluster.awaitResult(
-                reader.submitStatement("SELECT id FROM d.stock WHERE " + condition + " FOR UPDATE NOWAIT"));
-
-        assertThat(response.errorNumber()).as("the error of NOWAIT").isEqualTo(Response.LOCK_NOT_AVAILABLE);
     }
 
     private void causeConflict(SimulatedConnection loser, SimulatedConnection winner) {

@@ -10,8 +10,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Open bugs of locks and schema changes between sessions on different nodes. */
 @Timeout(300)
@@ -80,26 +78,6 @@ class TransactionKnownIssuesTest {
         Response replacement = tryStatement(second, "REPLACE INTO booking VALUES (-1, 0)");
         cluster.awaitResult(change);
         assertThat(replacement.errorNumber()).as("the replacement").isZero();
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-                    INSERT INTO ticket (seat_id) VALUES (2) | DELETE FROM seat WHERE id = 2
-                    SELECT id FROM ticket WHERE id = 1 FOR UPDATE; UPDATE ticket SET buyer = 7 WHERE id = 1 | SELECT id FROM ticket WHERE buyer = 7 FOR UPDATE
-                    """)
-    @ExpectedFailure(issue = "write_omits_parent_and_index_locks", message = "the other statement.*but was: 0")
-    void writeWithoutALockRequestLocksItsParentAndItsIndexEntries(String write, String otherStatement) {
-        cluster.executeScript(first, """
-                CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, seat_id INT, buyer INT, KEY (buyer),
-                    FOREIGN KEY (seat_id) REFERENCES seat (id) ON DELETE CASCADE);
-                INSERT INTO ticket VALUES (1, 1, 0);
-                BEGIN;
-                """ + write);
-        cluster.executeStatement(second, "BEGIN");
-
-        assertThat(tryStatement(second, otherStatement).errorNumber())
-                .as("the other statement")
-                .isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
     private void createBookings() {

@@ -99,7 +99,7 @@ public record IndexScan(
             RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
         LockMode mode = omitsGapLocks(transaction) && transaction.getUncertified(key) == null
-                ? LockMode.CERTIFIED
+                ? LockMode.CERTIFIED_AFTER_INSERTS
                 : access.lockMode();
         byte[] value = transaction.get(key, getEntryMask(), mode, access.waitPolicy());
         return value == null
@@ -115,8 +115,11 @@ public record IndexScan(
 
     private Cursor openRange(KeyRange range, boolean isReverse, StatementContext context) {
         Transaction transaction = context.getTransaction();
-        LockMode mode = omitsGapLocks(transaction) && access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED
+        LockMode gapMode = access.isSemiConsistent() && layout.getIndex().isPrimary()
                 ? LockMode.CERTIFIED
+                : LockMode.CERTIFIED_AFTER_INSERTS;
+        LockMode mode = omitsGapLocks(transaction) && access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED
+                ? gapMode
                 : access.lockMode();
         return transaction.scan(range.from(), range.to(), isReverse, getEntryMask(), mode, access.waitPolicy());
     }

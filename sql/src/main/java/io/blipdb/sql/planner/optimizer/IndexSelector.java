@@ -174,7 +174,8 @@ final class IndexSelector {
         RowAccess access = relation.getAccess();
         int keySlot =
                 access.keySlot() == RowAccess.NO_SLOT ? relation.getState().allocateSlot() : access.keySlot();
-        RowAccess keyedAccess = new RowAccess(access.lockMode(), access.waitPolicy(), keySlot, access.valueSlot());
+        RowAccess keyedAccess = new RowAccess(
+                access.lockMode(), access.waitPolicy(), keySlot, access.valueSlot(), access.isSemiConsistent());
         BitSet slots = new BitSet();
         relation.collectSlots(slots);
         return new Distinct(

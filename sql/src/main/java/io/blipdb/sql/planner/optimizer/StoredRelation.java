@@ -89,7 +89,12 @@ public final class StoredRelation implements Relation {
     /** Reads the rows in {@code mode}, and keeps their keys, and their stored values if {@code keepsValue}. */
     public void setLocking(LockMode mode, LockWaitPolicy waitPolicy, boolean keepsValue) {
         access = new RowAccess(
-                mode, waitPolicy, state.allocateSlot(), keepsValue ? state.allocateSlot() : RowAccess.NO_SLOT);
+                mode, waitPolicy, state.allocateSlot(), keepsValue ? state.allocateSlot() : RowAccess.NO_SLOT, false);
+    }
+
+    /** See {@link RowAccess#isSemiConsistent}. It follows {@link #setLocking}. */
+    public void enableSemiConsistentReads() {
+        access = new RowAccess(access.lockMode(), access.waitPolicy(), access.keySlot(), access.valueSlot(), true);
     }
 
     PlanningState getState() {

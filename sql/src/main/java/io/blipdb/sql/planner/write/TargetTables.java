@@ -38,6 +38,9 @@ final class TargetTables {
         }
         planner.requirePrivilege(privilege, source);
         planner.markTarget(source);
+        if (privilege == Privilege.UPDATE) {
+            ((StoredRelation) source.getRelation()).enableSemiConsistentReads();
+        }
         TableWriter writer = TableWriters.createWriter(table, context);
         UpdatableView view = source.getView();
         if (view != null && privilege == Privilege.UPDATE) {

@@ -5,13 +5,17 @@ import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SessionStatement.TableLock;
@@ -23,7 +27,12 @@ import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** LOCK TABLES, FLUSH TABLES WITH READ LOCK and UNLOCK TABLES. */
 final class TableLockCommands {
@@ -46,7 +55,38 @@ final class TableLockCommands {
                 .flatMap(lock ->
                         authorizeBaseTables(lock, planning).stream().map(table -> new TableUse(table, lock.write())))
                 .toList();
-        return SessionCommand.afterCommit(context -> acquireLocks(uses, context));
+        List<TableUse> allUses = addRelatedTables(uses, planning.getCatalog());
+        return SessionCommand.afterCommit(context -> acquireLocks(allUses, context));
+    }
+
+    /** As in MySQL, a WRITE lock also locks the tables that its cascades write, and for reading those that it checks. */
+    private static List<TableUse> addRelatedTables(List<TableUse> namedUses, Catalog catalog) {
+        Set<TableUse> uses = new LinkedHashSet<>(namedUses);
+        Deque<TableUse> pendingUses = new ArrayDeque<>(uses);
+        while (!pendingUses.isEmpty()) {
+            TableUse use = pendingUses.remove();
+            if (use.exclusive()) {
+                for (TableUse related : listRelatedUses(catalog.getTable(use.table()), catalog)) {
+                    if (!uses.contains(new TableUse(related.table(), true)) && uses.add(related)) {
+                        pendingUses.add(related);
+                    }
+                }
+            }
+        }
+        return List.copyOf(uses);
+    }
+
+    private static List<TableUse> listRelatedUses(Table table, Catalog catalog) {
+        List<TableUse> uses = new ArrayList<>();
+        for (ResolvedForeignKey key : catalog.getIncomingForeignKeys(table)) {
+            uses.add(new TableUse(key.child().table().getQualifiedName(), TableWriters.hasCascade(key), true));
+        }
+        for (ResolvedForeignKey key : catalog.getOutgoingForeignKeys(table)) {
+            if (key.parent() != null) {
+                uses.add(new TableUse(key.definition().parentName(), false, true));
+            }
+        }
+        return uses;
     }
 
     static SessionCommand planGlobalReadLock(PlanningContext planning) {

@@ -75,14 +75,17 @@ public final class TableLocks {
     public boolean acquireLocks(List<TableUse> requestedUses, Duration timeout, Consumer<Duration> sleeper) {
         boolean hasSharedLocks = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
         List<TableUse> uses = requestedUses.stream()
-                .map(use -> new TableUse(use.table(), use.exclusive() || !hasSharedLocks))
+                .map(use -> new TableUse(use.table(), use.exclusive() || !hasSharedLocks, use.isCascade()))
                 .toList();
         writableTables = requestedUses.stream()
-                .filter(TableUse::exclusive)
+                .filter(use -> use.exclusive() && !use.isCascade())
                 .map(TableUse::table)
                 .collect(toImmutableSet());
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
-        lockedTables = uses.stream().map(TableUse::table).collect(toImmutableSet());
+        lockedTables = uses.stream()
+                .filter(use -> !use.isCascade())
+                .map(TableUse::table)
+                .collect(toImmutableSet());
         Stopwatch stopwatch = Stopwatch.createStarted();
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's global lock.
@@ -90,7 +93,10 @@ public final class TableLocks {
                     && rows.acquireLocks(
                             rowNames,
                             () -> service.tryAcquireLocks(
-                                    rowNames, rows, rowWriter -> commitLocksAfterRowLocks(_ -> uses, rowWriter)),
+                                    rowNames,
+                                    rows,
+                                    rowWriter -> commitLocksAfterRowLocks(
+                                            catalog -> omitDroppedTables(uses, catalog), rowWriter)),
                             () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
                             Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO),
                             sleeper);
@@ -277,6 +283,13 @@ public final class TableLocks {
         });
     }
 
+    /** Omits the dropped tables that the statement has not named. */
+    private static List<TableUse> omitDroppedTables(List<TableUse> uses, Catalog catalog) {
+        return uses.stream()
+                .filter(use -> !use.isCascade() || catalog.findTable(use.table()) != null)
+                .toList();
+    }
+
     private static List<TableUse> listReads(Catalog catalog) {
         return catalog.getTables().stream()
                 .map(table -> new TableUse(table.getQualifiedName(), false))
@@ -285,7 +298,7 @@ public final class TableLocks {
 
     /** A schema change in progress would replace its table under the lock. */
     private boolean areAvailable(List<TableUse> uses, Catalog catalog) {
-        return uses.stream()
+        return omitDroppedTables(uses, catalog).stream()
                 .allMatch(use -> catalog.getTable(use.table()).getPendingChange() == null
                         && findExcludingLock(catalog, use) == null);
     }

@@ -239,12 +239,15 @@ class PendingChangeTest {
     @Test
     void childInsertedAgainstTheOldKeyspaceOfARebuiltParentFails() {
         client.execute("ALTER TABLE t MODIFY id INT AUTO_INCREMENT, ADD FOREIGN KEY (a) REFERENCES parent (id)");
-        // With a generated key the DELETE does not wait, so certification alone decides.
-        client.execute("BEGIN; INSERT INTO t (a, b) VALUES (3, 0)");
+        // The DELETE does not wait for an autocommit statement, so certification alone decides.
+        var commitPermit = new CompletableFuture<Boolean>();
+        CompletableFuture<TestResult> insertion =
+                client.executeUntilCommit("INSERT INTO t (a, b) VALUES (3, 0)", commitPermit);
 
         database.connect().execute("ALTER TABLE parent ADD twice INT AS (id * 2); DELETE FROM parent WHERE id = 3");
+        commitPermit.complete(true);
 
-        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(TestConnection.getErrorNumber(insertion)).isEqualTo(1213);
     }
 
     @Test

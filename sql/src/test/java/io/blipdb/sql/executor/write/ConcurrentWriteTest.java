@@ -142,13 +142,15 @@ class ConcurrentWriteTest {
             INSERT INTO events (id) VALUES (2) | 1
             INSERT INTO events (id) VALUES (2); INSERT INTO events (id) VALUES (3) | 2
             INSERT INTO events (id) VALUES (2); DELETE FROM events WHERE id = 1 | 2
-            INSERT INTO orders (note) VALUES (1) | 0
-            INSERT INTO orders (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 1
+            INSERT INTO orders (event_id) VALUES (1) | 1
+            INSERT INTO notes (note) VALUES (1) | 0
+            INSERT INTO notes (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 1
             SELECT * FROM events WHERE id = 1 FOR UPDATE; DELETE FROM orders; INSERT INTO events (id) VALUES (2) | 3
             SELECT * FROM events WHERE id = 1 FOR UPDATE; UPDATE events SET remaining = 0 WHERE id = 1 | 1
             """)
     void writeLocksExplicitlyUnlessItsKeysAreGeneratedOrLocked(String statements, int expectedRequestCount) {
-        first.execute("INSERT INTO orders (note) VALUES (0)");
+        first.execute("CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, note INT)");
+        first.execute("INSERT INTO orders (note) VALUES (0); INSERT INTO notes (note) VALUES (0)");
         long previousCount = getLockRequestCount();
         first.execute("BEGIN; " + statements);
 
@@ -178,25 +180,20 @@ class ConcurrentWriteTest {
     })
     void childInsertAndParentDeleteNeverBothCommit(String isolationLevel, boolean childCommitsFirst) {
         String setLevel = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; ";
-        first.execute(setLevel + "BEGIN; INSERT INTO orders (event_id) VALUES (1)");
-        // The locks of an autocommit write are implicit, so that certification alone decides.
-        second.execute("SET wsrep_retry_autocommit = 0");
-        var hasExecuted = new CompletableFuture<Boolean>();
-        var commitPermit = new CompletableFuture<Boolean>();
-        second.setCommitListener((_, _) -> hasExecuted.complete(true));
-        second.setCommitPermit(commitPermit);
-        CompletableFuture<TestResult> deletion = second.submit(setLevel + "DELETE FROM events WHERE id = 1");
-        CompletableFuture.anyOf(hasExecuted, deletion).join();
+        var earlierPermit = new CompletableFuture<Boolean>();
+        var laterPermit = new CompletableFuture<Boolean>();
+        CompletableFuture<TestResult> insertion = first.executeUntilCommit(
+                setLevel + "INSERT INTO orders (event_id) VALUES (1)", childCommitsFirst ? earlierPermit : laterPermit);
+        CompletableFuture<TestResult> deletion = second.executeUntilCommit(
+                setLevel + "DELETE FROM events WHERE id = 1", childCommitsFirst ? laterPermit : earlierPermit);
 
-        if (childCommitsFirst) {
-            first.execute("COMMIT");
-        }
-        commitPermit.complete(true);
+        earlierPermit.complete(true);
+        assertThat(TestConnection.getErrorNumber(childCommitsFirst ? insertion : deletion))
+                .isZero();
+        laterPermit.complete(true);
 
-        assertThat(TestConnection.getErrorNumber(deletion)).isEqualTo(childCommitsFirst ? 1213 : 0);
-        if (!childCommitsFirst) {
-            assertThat(first.commitWithoutReplay()).isEqualTo(1213);
-        }
+        assertThat(TestConnection.getErrorNumber(childCommitsFirst ? deletion : insertion))
+                .isEqualTo(1213);
         assertThat(first.query("SELECT * FROM orders WHERE event_id NOT IN (SELECT id FROM events)"))
                 .isEmpty();
     }

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.write.table;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,9 +33,7 @@ public final class TableWriters {
                 }
                 reachable.writers.put(table.getQualifiedName(), new TableWriter(table, context, reachable));
                 context.getCatalog().getIncomingForeignKeys(table).stream()
-                        .filter(key -> ChildAction.writesChildren(
-                                        key.definition().onDelete())
-                                || ChildAction.writesChildren(key.definition().onUpdate()))
+                        .filter(TableWriters::hasCascade)
                         .forEach(key -> {
                             reachable.cascadeTargets.add(key.child().table());
                             pendingTables.add(key.child().table());
@@ -42,6 +41,12 @@ public final class TableWriters {
             }
         }
         return reachable.getWriter(target);
+    }
+
+    /** Returns whether a write of the parent of {@code key} can write its child. */
+    public static boolean hasCascade(ResolvedForeignKey key) {
+        return ChildAction.writesChildren(key.definition().onDelete())
+                || ChildAction.writesChildren(key.definition().onUpdate());
     }
 
     boolean isCascadeTarget(Table table) {

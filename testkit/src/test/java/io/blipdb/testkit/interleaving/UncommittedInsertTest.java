@@ -1,0 +1,144 @@
+package io.blipdb.testkit.interleaving;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The statements on another node that wait for an uncommitted insert. The expected errors are those of MySQL 8.4. */
+@Timeout(300)
+class UncommittedInsertTest {
+    private static final int LOCK_WAIT_TIMEOUT = 1205;
+    private static final String BEGIN_READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN";
+    private static final String INSERT = "INSERT INTO seat VALUES (3, 7, 0)";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection writer = cluster.openConnection(0);
+    private final SimulatedConnection reader = cluster.openConnection(1);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(writer, """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.seat (id INT PRIMARY KEY, buyer INT, price INT, KEY (buyer));
+                INSERT INTO shop.seat VALUES (1, 0, 0), (9, 0, 0)""");
+        for (SimulatedConnection connection : List.of(writer, reader)) {
+            cluster.executeScript(connection, "USE shop; SET innodb_lock_wait_timeout = 1");
+        }
+        cluster.executeStatement(writer, "BEGIN");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM seat WHERE id = 3 FOR UPDATE NOWAIT | 3572
+            SELECT id FROM seat WHERE id > 2 FOR UPDATE NOWAIT | 3572
+            SELECT id FROM seat WHERE buyer = 7 FOR SHARE | 1205
+            SELECT id FROM seat WHERE id > 3 FOR UPDATE | 0
+            SELECT price FROM seat ORDER BY id LIMIT 1 FOR UPDATE | 0
+            SELECT id FROM seat FOR UPDATE SKIP LOCKED | 0
+            UPDATE seat SET price = 1 WHERE id = 3 | 1205
+            UPDATE seat SET price = 1 WHERE buyer = 7 | 1205
+            UPDATE seat SET price = 1 WHERE id > 1 | 0
+            DELETE FROM seat WHERE id > 1 | 1205
+            """)
+    void readCommittedSeesAnUncommittedRow(String sql, int expectedError) {
+        cluster.executeStatement(writer, INSERT);
+        cluster.executeScript(reader, BEGIN_READ_COMMITTED);
+
+        assertError(reader, sql, expectedError);
+        // A later statement has its barrier before its execution.
+        cluster.executeStatement(reader, "SELECT id FROM seat WHERE id = 1 FOR UPDATE");
+        assertError(reader, sql, expectedError);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMMIT, 1, 1205", "ROLLBACK, 0, 0"})
+    void readCommittedLocksOnlyACommittedRowAfterItsWait(String ending, int expectedRowCount, int expectedError) {
+        cluster.executeStatement(writer, INSERT);
+        cluster.executeScript(reader, BEGIN_READ_COMMITTED);
+        CompletableFuture<Response> read = reader.submitStatement("SELECT id FROM seat WHERE id = 3 FOR UPDATE");
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+        assertThat(read).isNotDone();
+
+        cluster.executeStatement(writer, ending);
+
+        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(read).rows()).hasSize(expectedRowCount);
+        assertError(writer, INSERT, expectedError);
+    }
+
+    @Test
+    void readCommittedWaitsForALockedAbsentKeyOnlyAfterItsInsert() {
+        String read = "SELECT id FROM seat WHERE id = 3 FOR UPDATE";
+        cluster.executeStatement(writer, read);
+        cluster.executeScript(reader, BEGIN_READ_COMMITTED);
+        assertError(reader, read, 0);
+
+        cluster.executeStatement(writer, INSERT);
+
+        assertError(reader, read, LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    void insertOfALockedAbsentKeyPassesItsWaiters() {
+        String read = "SELECT id FROM seat WHERE id = 3 FOR UPDATE";
+        cluster.executeStatement(writer, read);
+        cluster.executeStatement(reader, "BEGIN");
+        CompletableFuture<Response> waitingRead = reader.submitStatement(read);
+        cluster.runUntil(waitingRead::isDone, Duration.ofMillis(100));
+
+        cluster.executeScript(writer, INSERT + "; COMMIT");
+
+        assertThat(cluster.awaitResult(waitingRead).rows()).hasSize(1);
+    }
+
+    @Test
+    void nowaitLocksARangeWithALockedAbsentKey() {
+        cluster.executeStatement(writer, "SELECT id FROM seat WHERE id = 5 FOR UPDATE");
+        cluster.executeStatement(reader, "BEGIN");
+
+        assertError(reader, "SELECT price FROM seat WHERE id >= 1 FOR UPDATE NOWAIT", 0);
+        assertError(writer, INSERT, LOCK_WAIT_TIMEOUT);
+        assertError(writer, "INSERT INTO seat VALUES (6, 0, 0)", LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    void nowaitFailsForAKeyThatWasLockedBeforeItsInsert() {
+        cluster.executeScript(writer, "SELECT id FROM seat WHERE id = 3 FOR UPDATE; " + INSERT);
+        cluster.executeStatement(reader, "BEGIN");
+
+        assertError(reader, "SELECT price FROM seat WHERE id >= 1 FOR UPDATE NOWAIT", Response.LOCK_NOT_AVAILABLE);
+    }
+
+    @Test
+    void largeInsertExcludesOnAnotherNode() {
+        cluster.executeStatement(
+                writer,
+                IntStream.range(10, 1011)
+                        .mapToObj(id -> "(" + id + ", 7, 0)")
+                        .collect(joining(",", "INSERT INTO seat VALUES ", "")));
+        cluster.executeStatement(reader, "BEGIN");
+
+        assertError(reader, "SELECT id FROM seat WHERE id = 10 FOR UPDATE NOWAIT", Response.LOCK_NOT_AVAILABLE);
+        assertError(reader, "INSERT INTO seat VALUES (1010, 0, 0)", LOCK_WAIT_TIMEOUT);
+        assertError(reader, "SELECT id FROM seat WHERE buyer = 7 FOR UPDATE", LOCK_WAIT_TIMEOUT);
+        assertError(reader, INSERT, 0);
+    }
+
+    private void assertError(SimulatedConnection connection, String sql, int expectedError) {
+        assertThat(cluster.awaitResult(connection.submitStatement(sql)).errorNumber())
+                .as(sql)
+                .isEqualTo(expectedError);
+    }
+}
