@@ -40,6 +40,11 @@ final class AlterTableStatement {
     static void alterTable(SchemaStatement.AlterTable statement, DefinitionContext context) {
         QualifiedName name = context.authorizeTable(
                 statement.name(), statement.isIndexStatement() ? Privilege.INDEX : Privilege.ALTER);
+        for (AlterAction action : statement.actions()) {
+            if (action instanceof AlterAction.RenameTo(TableName newName)) {
+                TableStatements.lockNewName(statement.name(), newName, context);
+            }
+        }
         Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());

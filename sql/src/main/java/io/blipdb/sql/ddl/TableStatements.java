@@ -163,6 +163,7 @@ final class TableStatements {
     }
 
     static void renameTables(SchemaStatement.RenameTable statement, DefinitionContext context) {
+        statement.renames().forEach(rename -> lockNewName(rename.oldName(), rename.newName(), context));
         context.executeEdit(editor -> {
             for (SchemaStatement.TableRename rename : statement.renames()) {
                 renameObject(
@@ -171,6 +172,14 @@ final class TableStatements {
                         context.authorizeTable(rename.newName(), Privilege.CREATE, Privilege.INSERT));
             }
         });
+    }
+
+    /** A table lock covers a name, so the new name is locked before the rename commits. */
+    static void lockNewName(TableName oldName, TableName newName, DefinitionContext context) {
+        context.session()
+                .lockNewName(
+                        context.names().resolveTable(oldName),
+                        () -> context.authorizeTable(newName, Privilege.CREATE, Privilege.INSERT));
     }
 
     private static void renameObject(CatalogEditor editor, QualifiedName oldName, QualifiedName newName) {

@@ -13,6 +13,7 @@ import io.blipdb.sql.expression.LockedRows;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The services that a session gives to the statement that it executes. One thread at a time uses it. */
@@ -96,6 +97,9 @@ public interface StatementContext extends EvaluationContext {
 
     /** Runs {@code action}, which completes the pending change of {@code table}, under a lock like that of LOCK TABLES. */
     void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action);
+
+    /** Extends a WRITE lock of this session on {@code oldName} to the name that the table is about to get. */
+    void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName);
 
     /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */
     long executeNested(WriteStatement statement);

@@ -54,6 +54,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The services of a session for one statement. It outlives the statement's restarts and retries. */
@@ -550,6 +551,14 @@ final class ExecutionContext implements CommandContext {
     public void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action) {
         boolean hasSharedLocks = getTransactionManager().hasReachedVersion3();
         getTableLocks().runWithLock(new TableUse(table, exclusive || !hasSharedLocks), action);
+    }
+
+    @Override
+    public void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName) {
+        Duration timeout = Duration.ofSeconds(state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
+        if (!getTableLocks().lockNewName(oldName, newName, timeout, this::sleepInterruptibly)) {
+            throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+        }
     }
 
     @Override

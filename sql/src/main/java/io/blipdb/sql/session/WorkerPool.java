@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,6 +70,8 @@ final class WorkerPool implements AutoCloseable {
             queuedTaskCount.decrementAndGet();
             try {
                 task.run();
+            } catch (RejectedExecutionException _) {
+                // The node is stopping, and the event loop that would receive the result has ended.
             } finally {
                 busyThreads.remove(Thread.currentThread());
             }

@@ -167,6 +167,42 @@ public final class TableLocks {
         }
     }
 
+    /**
+     * Precedes a rename. If {@code oldName} has this session's WRITE lock, locks the new name too, unless a table has it.
+     * Returns false after {@code timeout}.
+     */
+    public boolean lockNewName(
+            QualifiedName oldName, Supplier<QualifiedName> newName, Duration timeout, Consumer<Duration> sleeper) {
+        if (!rows.holdsLock(getRowName(new TableUse(oldName, true)))) {
+            return true;
+        }
+        TableUse use = new TableUse(newName.get(), true);
+        List<String> rowNames = List.of(getRowName(use));
+        BooleanSupplier attempt =
+                () -> service.tryAcquireLocks(rowNames, rows, rowWriter -> commitLockOfUnusedName(use, rowWriter));
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!rows.holdsLock(getRowName(use))
+                && !rows.acquireLocks(rowNames, attempt, () -> true, Duration.ZERO, sleeper)
+                && catalogs.cache().getLocalCatalog().findTable(use.table()) == null) {
+            if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+                return false;
+            }
+            sleeper.accept(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
+        }
+        return true;
+    }
+
+    private boolean commitLockOfUnusedName(TableUse use, Consumer<Transaction> rowWriter) {
+        return catalogs.executeEdit(editor -> {
+            Catalog catalog = editor.getOriginalCatalog();
+            if (catalog.findTable(use.table()) != null || findExcludingLock(catalog, use) != null) {
+                return false;
+            }
+            rowWriter.accept(editor.getTransaction());
+            return true;
+        });
+    }
+
     private boolean commitLockOfChange(TableUse use, Consumer<Transaction> rowWriter) {
         return catalogs.executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
