@@ -97,6 +97,7 @@ public final class Node {
         replica.getChannels()
                 .setLocalAddress(config.local().host(), config.local().ports().sql());
         sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));
+        closer.register(engine::awaitLockTakeovers);
         closer.register(sqlServer::close);
         startAdminServer(engine, timeline);
         startWarmUp(engine, resources);

@@ -180,6 +180,11 @@ public final class SqlEngine implements AutoCloseable {
         workers.awaitIdle(timeout);
     }
 
+    /** Waits for other nodes to take over the named locks of routed sessions, which end when this node leaves the view. */
+    public void awaitLockTakeovers() {
+        namedLocks.awaitTakeovers();
+    }
+
     /** Returns whether a worker has something to do other than waiting for a future. A simulation holds its clock then. */
     public boolean hasRunningWorker() {
         return workers.hasRunningTask();

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.server.local.LocalProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,11 +31,15 @@ final class Operator {
     private Operator() {}
 
     static LocalCluster createCluster(Path directory, int nodeCount) throws IOException {
+        return createCluster(directory, nodeCount, 50);
+    }
+
+    static LocalCluster createCluster(Path directory, int nodeCount, int drainTimeoutSeconds) throws IOException {
         return LocalCluster.create(
                 directory,
                 LocalCluster.createLoopbackMembers(nodeCount),
                 ROOT_PASSWORD,
-                Map.of("drain_timeout", "\"50s\"", "warm_up_timeout", "\"0s\""));
+                Map.of("drain_timeout", "\"%ds\"".formatted(drainTimeoutSeconds), "warm_up_timeout", "\"0s\""));
     }
 
     /** Runs {@code ./blipdb}, checks its exit code and returns its output. */
@@ -58,9 +63,9 @@ final class Operator {
         return "--config=" + node.getConfig().file();
     }
 
-    static void sendSignal(String signal, List<LocalNode> nodes) throws Exception {
-        for (LocalNode node : nodes) {
-            runProcess(0, new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.getPid()));
+    static void sendSignal(String signal, List<? extends LocalProcess> processes) throws Exception {
+        for (LocalProcess process : processes) {
+            runProcess(0, new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.getPid()));
         }
     }
 

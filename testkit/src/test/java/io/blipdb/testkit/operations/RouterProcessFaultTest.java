@@ -2,6 +2,7 @@ package io.blipdb.testkit.operations;
 
 import static io.blipdb.testkit.operations.Operator.executeScript;
 import static io.blipdb.testkit.operations.Operator.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,34 @@ class RouterProcessFaultTest {
             insert.setBinaryStream(1, new InterruptedUpload(node));
 
             assertThatCode(insert::execute).as("the upload").doesNotThrowAnyException();
+        }
+    }
+
+    /** The router's pause outlasts {@code drain_timeout}. */
+    @Test
+    void namedLockOutlivesAGracefulStopWhileTheRouterIsPaused() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 3, 1);
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.start();
+            routers.start();
+            Connection holder = openConnection(routers.listClientEndpoints().getFirst());
+            assertThat(executeSql(holder, "SELECT GET_LOCK('job', 0)")).containsExactly("1");
+            List<LocalNode> peers = new ArrayList<>(cluster.getNodes());
+            LocalNode node = cluster.getNode(
+                    executeSql(holder, "SELECT @@wsrep_node_name").getFirst());
+            peers.remove(node);
+            Connection waiter = openConnection(peers.getFirst().getMember().getSqlAddress());
+            ProcessHandle process = node.findProcess().orElseThrow();
+
+            Operator.sendSignal("STOP", routers.getRouters());
+            process.destroy();
+            List<String> waiterResult = executeSql(waiter, "SELECT GET_LOCK('job', 8)");
+            Operator.sendSignal("CONT", routers.getRouters());
+
+            assertThat(waiterResult).as("the waiter's GET_LOCK").containsExactly("0");
+            process.onExit().get(60, TimeUnit.SECONDS);
+            assertThat(executeSql(holder, "SELECT IS_USED_LOCK('job') = CONNECTION_ID()"))
+                    .containsExactly("1");
         }
     }
 

@@ -2,8 +2,10 @@ package io.blipdb.sql.session.lock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -176,6 +178,15 @@ public final class NamedLockService implements AutoCloseable {
 
     void abandonLocksUnlessTakenOver(List<String> names, SessionLocks owner) {
         reconciler.schedule(() -> removeClaims(names, owner), TAKEOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Blocks until the locks of all sessions that have left this node are taken over or have expired. */
+    public void awaitTakeovers() {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (claims.values().stream().anyMatch(claim -> claim.owner().isMoving())
+                && stopwatch.elapsed().compareTo(TAKEOVER_TIMEOUT) < 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(RECONCILE_INTERVAL_MILLIS));
+        }
     }
 
     @Override

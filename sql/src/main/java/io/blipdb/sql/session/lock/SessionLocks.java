@@ -216,6 +216,10 @@ public final class SessionLocks {
         return connectionId;
     }
 
+    boolean isMoving() {
+        return isMoving;
+    }
+
     int getMoveCount() {
         return moveCount;
     }
