@@ -36,11 +36,29 @@ public final class SqlQuoting {
     }
 
     public static String quoteString(String text) {
-        String escaped = text.replace("\\", "\\\\")
-                .replace("'", "''")
-                .replace("\0", "\\0")
-                .replace("\n", "\\n")
-                .replace("\r", "\\r");
-        return "'" + escaped + "'";
+        return escapeControlCharacters("'" + text.replace("\\", "\\\\").replace("'", "''") + "'");
+    }
+
+    /**
+     * Escapes NUL, LF and CR in the string literals of {@code sql}, because the mysql client rejects or changes them.
+     *
+     * @param sql generated text, which escapes a quote by doubling it
+     */
+    public static String escapeControlCharacters(String sql) {
+        var result = new StringBuilder(sql.length());
+        boolean isInString = false;
+        boolean isInIdentifier = false;
+        for (int index = 0; index < sql.length(); index++) {
+            char character = sql.charAt(index);
+            isInString ^= character == '\'' && !isInIdentifier;
+            isInIdentifier ^= character == '`' && !isInString;
+            int escapeIndex = isInString ? "\0\n\r".indexOf(character) : -1;
+            if (escapeIndex < 0) {
+                result.append(character);
+            } else {
+                result.append('\\').append("0nr".charAt(escapeIndex));
+            }
+        }
+        return result.toString();
     }
 }

@@ -13,6 +13,7 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.parser.QueryRewriter;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.time.ZoneId;
@@ -60,7 +61,7 @@ public final class CreateStatementText {
         table.getDeclaredChecks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
                 .forEach(check -> elements.add(formatCheck(check)));
-        return elements
+        String body = elements
                 + " ENGINE=" + FeatureRows.ENGINE_NAME
                 + (nextAutoIncrement == null || nextAutoIncrement == 1
                         ? ""
@@ -71,6 +72,7 @@ public final class CreateStatementText {
                         .flatMap(check -> Stream.ofNullable(check.partitionScheme()))
                         .map(PartitionScheme::formatClause)
                         .collect(joining());
+        return SqlQuoting.escapeControlCharacters(body);
     }
 
     static String formatView(View view, @Nullable String defaultDatabase) {
@@ -80,8 +82,18 @@ public final class CreateStatementText {
                 + (view.columnNames().equals(view.queryColumnNames())
                         ? ""
                         : " " + SqlQuoting.quoteIdentifiers(view.columnNames()))
-                + " AS " + view.queryText()
+                + " AS " + SqlQuoting.escapeControlCharacters(formatQuery(view, defaultDatabase))
                 + (view.checkOption() == null ? "" : " WITH " + view.checkOption() + " CHECK OPTION");
+    }
+
+    /** Omits the view's database if it is {@code defaultDatabase}, so that a dump can be loaded under another name. */
+    private static String formatQuery(View view, @Nullable String defaultDatabase) {
+        if (!view.name().database().equals(defaultDatabase)) {
+            return view.queryText();
+        }
+        var rewriter = new QueryRewriter(view.queryText());
+        rewriter.removeDatabaseQualifiers(view.name().database());
+        return rewriter.buildText();
     }
 
     private static String formatCharacterSet(Collation collation, String collatePrefix) {

@@ -63,7 +63,7 @@ final class QueryParser {
 
     static @Nullable With parseWith(TokenCursor tokens) {
         return tokens.accept("WITH")
-                ? new With(tokens.accept("RECURSIVE"), tokens.parseList(QueryParser::parseCommonTable))
+                ? tokens.parseTracked(_ -> new With(tokens.accept("RECURSIVE"), tokens.parseList(_ -> tokens.parseTracked(QueryParser::parseCommonTable))))
                 : null;
     }
 

@@ -7,6 +7,7 @@ import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
+import io.blipdb.sql.parser.tree.With;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -49,7 +50,11 @@ public final class QueryRewriter {
 
     /** Ignores a {@code reference} of another text. Each enclosing select item keeps its label, as an alias. */
     public void replaceColumn(ColumnReference reference, String replacement, UnaryOperator<String> identifierQuoter) {
-        TokenCursor.TextRange range = ranges.get(reference);
+        replaceNode(reference, replacement, identifierQuoter);
+    }
+
+    private void replaceNode(Object replacedNode, String replacement, UnaryOperator<String> identifierQuoter) {
+        TokenCursor.TextRange range = ranges.get(replacedNode);
         if (range == null || replacements.put(range, replacement) != null) {
             return;
         }
@@ -71,6 +76,39 @@ public final class QueryRewriter {
             replacements.put(new TokenCursor.TextRange(range.start(), range.start() + "NATURAL".length()), "");
             insertText(range.end(), " " + condition);
         }
+    }
+
+    /** Does nothing if a table of the query is outside {@code database}, or needs its qualifier. */
+    public void removeDatabaseQualifiers(String database) {
+        for (Object node : ranges.keySet()) {
+            if (node instanceof TableName name && name.database() != null
+                    && (!database.equals(name.database()) || isShadowedByCommonTable(name))) {
+                return;
+            }
+        }
+        for (Object node : ranges.keySet()) {
+            if (node instanceof TableName name && name.database() != null) {
+                replaceNode(name, SqlText.quoteIdentifier(name.name()), SqlText::quoteIdentifier);
+            } else if (node instanceof ColumnReference column && database.equals(column.database())) {
+                replaceColumn(column,
+                        SqlText.quoteIdentifier(requireNonNull(column.table())) + "." + SqlText.quoteIdentifier(column.name()),
+                        SqlText::quoteIdentifier);
+            } else if (node instanceof SelectItem.AllColumns wildcard && wildcard.table() != null
+                    && database.equals(wildcard.table().database())) {
+                replaceWildcard(wildcard, SqlText.quoteIdentifier(wildcard.table().name()) + ".*");
+            }
+        }
+    }
+
+    /** Assumes that the scope of a common table expression extends to the end of the text. */
+    private boolean isShadowedByCommonTable(TableName name) {
+        int offset = requireNonNull(ranges.get(name)).start();
+        return ranges.keySet().stream()
+                .anyMatch(node -> node instanceof With with
+                        && with.tables().stream()
+                                .filter(table -> table.name().equalsIgnoreCase(name.name()))
+                                .map(table -> requireNonNull(ranges.get(table)))
+                                .anyMatch(range -> offset >= (with.recursive() ? range.start() : range.end())));
     }
 
     private void insertText(int offset, String insertion) {
