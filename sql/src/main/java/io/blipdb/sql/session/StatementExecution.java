@@ -273,6 +273,9 @@ final class StatementExecution {
             timeout = client.getEventLoop()
                     .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
         }
+        if (plan.commitsFirst() && !transaction.isOpen()) {
+            transaction.commitUnstarted(plan.syntax() instanceof SessionStatement.Begin);
+        }
         return (plan.commitsFirst() && transaction.isOpen()) || needsRollbackOutcome()
                 ? Phase.COMMIT_PREVIOUS
                 : Phase.BEGIN;
@@ -515,6 +518,7 @@ final class StatementExecution {
                 && (failure == null || !Failures.hasReason(failure, TransactionException.Reason.OUTCOME_UNKNOWN))) {
             transaction.releaseFailedCommit();
         }
+        transaction.clearEndedCharacteristics();
         if (!session.endStatement(request, !replaysTransaction)) {
             return;
         }

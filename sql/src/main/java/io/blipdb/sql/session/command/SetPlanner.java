@@ -182,6 +182,10 @@ final class SetPlanner {
             state.getTransaction().endWithStatement();
         }
         state.getVariables().setValue(variable, value);
+        if (variable == SystemVariable.TRANSACTION_ISOLATION || variable == SystemVariable.TRANSACTION_READ_ONLY) {
+            state.getTransaction().updateNextCharacteristics(next -> TransactionCommands.overrideCharacteristics(
+                    next, value instanceof String level ? level : null, value instanceof Boolean readOnly ? readOnly : null));
+        }
     }
 
     private static Collation resolveCollation(@Nullable String characterSetName, @Nullable String collationName) {

@@ -80,7 +80,7 @@ final class TransactionCommands {
         }
     }
 
-    private static TransactionCharacteristics overrideCharacteristics(
+    static TransactionCharacteristics overrideCharacteristics(
             TransactionCharacteristics base, @Nullable String isolationLevel, @Nullable Boolean readOnly) {
         return new TransactionCharacteristics(
                 isolationLevel == null

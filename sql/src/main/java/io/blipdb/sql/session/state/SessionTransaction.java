@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -200,6 +201,30 @@ public final class SessionTransaction {
         this.nextCharacteristics = nextCharacteristics;
     }
 
+    /** Applies {@code update} to the characteristics of SET TRANSACTION, if there are any. */
+    public void updateNextCharacteristics(UnaryOperator<TransactionCharacteristics> update) {
+        if (nextCharacteristics != null) {
+            nextCharacteristics = update.apply(nextCharacteristics);
+        }
+    }
+
+    /**
+     * Commits while no transaction is open. That discards savepoints and, unless {@code keepsNextCharacteristics},
+     * leaves the characteristics of SET TRANSACTION only to AND CHAIN.
+     */
+    public void commitUnstarted(boolean keepsNextCharacteristics) {
+        clearSavepoints();
+        if (nextCharacteristics != null && !keepsNextCharacteristics) {
+            endedCharacteristics = nextCharacteristics;
+            nextCharacteristics = null;
+        }
+    }
+
+    /** Only the statement that has ended a transaction can chain or retry it. */
+    public void clearEndedCharacteristics() {
+        endedCharacteristics = null;
+    }
+
     /** Starts a transaction like the one that has just ended, for AND CHAIN. */
     public void beginChained() {
         begin(requireNonNullElse(endedCharacteristics, getCharacteristics()));
@@ -218,6 +243,8 @@ public final class SessionTransaction {
     public void endWithStatement() {
         if (isExplicit && transaction == null) {
             clearState();
+        } else if (transaction == null) {
+            clearSavepoints();
         }
         isExplicit = false;
     }
@@ -473,6 +500,10 @@ public final class SessionTransaction {
         endedCharacteristics = characteristics;
         nextCharacteristics = null;
         characteristics = null;
+        clearSavepoints();
+    }
+
+    private void clearSavepoints() {
         if (!savepoints.isEmpty()) {
             savepointMemory.releaseAll();
             savepoints = NO_SAVEPOINTS;
