@@ -23,6 +23,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.ReplicaClause;
 import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.TableName;
@@ -170,7 +171,11 @@ record DefinitionContext(
     /** Applies {@code body} on behalf of the session, or throws {@link PendingChangeException} if it has to wait. */
     <T> T applyEdit(CatalogEditor editor, Function<CatalogEditor, T> body) {
         checkAccountExists(editor);
-        logText(editor, session::getStatementText, getVariableText("sql_mode"));
+        String sqlMode = getVariableText("sql_mode");
+        logText(
+                editor,
+                () -> ReplicaClause.replaceValues(session.getStatementText(), ParserOptions.ofSqlMode(sqlMode)),
+                sqlMode);
         T result = body.apply(editor);
         if (!session.admitDefinition(
                 editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {

@@ -64,9 +64,10 @@ final class AlterTableParser {
     /** Consumes an ALGORITHM or LOCK clause, and adds what it requires to {@code actions}. */
     static boolean acceptMethodClause(TokenCursor tokens, List<AlterAction> actions) {
         if (TableOptionParser.acceptOption(tokens, "ALGORITHM")) {
-            actions.add(new AlterAction.RequireAlgorithm(tokens.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY")));
+            actions.add(new AlterAction.RequireAlgorithm(
+                    ReplicaClause.parseMethod(tokens, "DEFAULT", "INSTANT", "INPLACE", "COPY")));
         } else if (TableOptionParser.acceptOption(tokens, "LOCK")) {
-            String level = tokens.expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
+            String level = ReplicaClause.parseMethod(tokens, "DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
             if (level.equals("SHARED") || level.equals("EXCLUSIVE")) {
                 actions.add(new AlterAction.RequireLock(level.equals("EXCLUSIVE")));
             }

@@ -95,11 +95,17 @@ final class PartitionParser {
 
     /** Skips the storage options and the subpartitions of one definition. */
     private static void skipOptions(TokenCursor tokens) {
-        for (int depth = 0; depth > 0 || !(tokens.isAt(",") || tokens.isAt(")")); tokens.advance()) {
+        for (int depth = 0; depth > 0 || !(tokens.isAt(",") || tokens.isAt(")")); ) {
             if (tokens.isAt(TokenType.END)) {
                 throw tokens.createError("expected )");
             }
-            depth += tokens.peek().getNestingChange();
+            if (tokens.accept("SUBPARTITION")) {
+                NameParser.parseIdentifierOrString(tokens);
+            } else if (TableOptionParser.acceptOption(tokens, "ENGINE")) {
+                ReplicaClause.parseEngine(tokens);
+            } else {
+                depth += tokens.advance().getNestingChange();
+            }
         }
     }
 }

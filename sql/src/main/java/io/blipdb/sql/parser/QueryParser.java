@@ -63,7 +63,9 @@ final class QueryParser {
 
     static @Nullable With parseWith(TokenCursor tokens) {
         return tokens.accept("WITH")
-                ? tokens.parseTracked(_ -> new With(tokens.accept("RECURSIVE"), tokens.parseList(_ -> tokens.parseTracked(QueryParser::parseCommonTable))))
+                ? tokens.parseTracked(_ -> new With(
+                        tokens.accept("RECURSIVE"),
+                        tokens.parseList(_ -> tokens.parseTracked(QueryParser::parseCommonTable))))
                 : null;
     }
 

@@ -81,7 +81,8 @@ public final class QueryRewriter {
     /** Does nothing if a table of the query is outside {@code database}, or needs its qualifier. */
     public void removeDatabaseQualifiers(String database) {
         for (Object node : ranges.keySet()) {
-            if (node instanceof TableName name && name.database() != null
+            if (node instanceof TableName name
+                    && name.database() != null
                     && (!database.equals(name.database()) || isShadowedByCommonTable(name))) {
                 return;
             }
@@ -90,12 +91,16 @@ public final class QueryRewriter {
             if (node instanceof TableName name && name.database() != null) {
                 replaceNode(name, SqlText.quoteIdentifier(name.name()), SqlText::quoteIdentifier);
             } else if (node instanceof ColumnReference column && database.equals(column.database())) {
-                replaceColumn(column,
-                        SqlText.quoteIdentifier(requireNonNull(column.table())) + "." + SqlText.quoteIdentifier(column.name()),
+                replaceColumn(
+                        column,
+                        SqlText.quoteIdentifier(requireNonNull(column.table())) + "."
+                                + SqlText.quoteIdentifier(column.name()),
                         SqlText::quoteIdentifier);
-            } else if (node instanceof SelectItem.AllColumns wildcard && wildcard.table() != null
+            } else if (node instanceof SelectItem.AllColumns wildcard
+                    && wildcard.table() != null
                     && database.equals(wildcard.table().database())) {
-                replaceWildcard(wildcard, SqlText.quoteIdentifier(wildcard.table().name()) + ".*");
+                replaceWildcard(
+                        wildcard, SqlText.quoteIdentifier(wildcard.table().name()) + ".*");
             }
         }
     }

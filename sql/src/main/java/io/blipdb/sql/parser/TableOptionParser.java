@@ -98,7 +98,7 @@ final class TableOptionParser {
                 "ENGINE_ATTRIBUTE",
                 "SECONDARY_ENGINE_ATTRIBUTE");
         if (acceptOption(tokens, "ENGINE")) {
-            engine = NameParser.parseIdentifierOrString(tokens);
+            engine = ReplicaClause.parseEngine(tokens);
         } else if (acceptOption(tokens, "AUTO_INCREMENT")) {
             autoIncrement = LiteralParser.parseLong(tokens);
         } else if (acceptOption(tokens, "COMMENT")) {

@@ -27,11 +27,13 @@ class DumpComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "line TEXT AS (CONCAT('it''s\\\\', '\\r\\n')) STORED",
-        "`it's` INT, line ENUM('`\\r\\n') NOT NULL",
-        "line TEXT DEFAULT ('\\0\\r\\n')",
-        "line INT DEFAULT 2 CHECK (line = LENGTH('\\r\\n'))"})
+    @ValueSource(
+            strings = {
+                "line TEXT AS (CONCAT('it''s\\\\', '\\r\\n')) STORED",
+                "`it's` INT, line ENUM('`\\r\\n') NOT NULL",
+                "line TEXT DEFAULT ('\\0\\r\\n')",
+                "line INT DEFAULT 2 CHECK (line = LENGTH('\\r\\n'))"
+            })
     void copiedTableKeepsCarriageReturns(String columns) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             ClientSession session = connector.openSession();
@@ -42,23 +44,26 @@ class DumpComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT HEX('\\r\\n') AS line FROM seat",
-        "SELECT id FROM shop.seat",
-        "SELECT shop.seat.* FROM `shop` . `seat` WHERE shop.seat.id > 0",
-        "SELECT shop.seat.id, shop.seat.id + 1 FROM seat ORDER BY shop.seat.id",
-        "SELECT * FROM (SELECT (SELECT MAX(id) FROM shop.seat)) d",
-        "SELECT (SELECT MAX(id) FROM shop.seat WHERE shop.seat.id > 0 AND shop.seat.id < 100 AND shop.seat.id <> 50)",
-        "SELECT seat.id FROM shop.seat NATURAL JOIN shop.order",
-        "WITH seat AS (SELECT id + 1 AS id FROM shop.seat) SELECT id FROM seat",
-        "WITH sold AS (SELECT id FROM shop.seat) SELECT id FROM sold UNION ALL TABLE shop.seat"})
+    @ValueSource(
+            strings = {
+                "SELECT HEX('\\r\\n') AS line FROM seat",
+                "SELECT id FROM shop.seat",
+                "SELECT shop.seat.* FROM `shop` . `seat` WHERE shop.seat.id > 0",
+                "SELECT shop.seat.id, shop.seat.id + 1 FROM seat ORDER BY shop.seat.id",
+                "SELECT * FROM (SELECT (SELECT MAX(id) FROM shop.seat)) d",
+                "SELECT (SELECT MAX(id) FROM shop.seat WHERE shop.seat.id > 0 AND shop.seat.id < 100 AND shop.seat.id <> 50)",
+                "SELECT seat.id FROM shop.seat NATURAL JOIN shop.order",
+                "WITH seat AS (SELECT id + 1 AS id FROM shop.seat) SELECT id FROM seat",
+                "WITH sold AS (SELECT id FROM shop.seat) SELECT id FROM sold UNION ALL TABLE shop.seat"
+            })
     void copiedViewReadsTheCopiedTables(String query) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             ClientSession session = connector.openSession();
             session.executeScript("CREATE TABLE seat (id INT); CREATE TABLE `order` (id INT); CREATE VIEW report AS "
                     + query.replace("shop", session.connection().getCatalog()));
             copyDefinitions(session, "seat", "`order`", "report");
-            return session.executeScript("INSERT INTO seat VALUES (7); INSERT INTO `order` VALUES (7); SELECT * FROM report")
+            return session.executeScript(
+                            "INSERT INTO seat VALUES (7); INSERT INTO `order` VALUES (7); SELECT * FROM report")
                     + session.executeStatement("""
                             SELECT column_name FROM information_schema.columns
                             WHERE table_schema = DATABASE() AND table_name = 'report' ORDER BY ordinal_position""");

@@ -23,16 +23,29 @@ class TransactionComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "DO 1", "COMMIT", "BEGIN", "COMMIT AND CHAIN", "ROLLBACK AND CHAIN", "COMMIT; COMMIT AND CHAIN",
-        "START TRANSACTION WITH CONSISTENT SNAPSHOT", "FLUSH PRIVILEGES",
-        "SET autocommit = 0; SAVEPOINT a; BEGIN",
-        "SET autocommit = 0; SET autocommit = 1",
-        "SET SESSION TRANSACTION READ WRITE", "SET transaction_read_only = OFF",
-        "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED",
-        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET SESSION TRANSACTION READ WRITE", "CREATE TABLE sale (id INT)",
-        "TABLE seat; COMMIT AND CHAIN", "BEGIN; COMMIT; COMMIT AND CHAIN", "BEGIN; ROLLBACK; COMMIT AND CHAIN",
-        "BEGIN; COMMIT AND CHAIN; COMMIT AND CHAIN", "BEGIN; SET SESSION TRANSACTION READ WRITE"})
+    @ValueSource(
+            strings = {
+                "DO 1",
+                "COMMIT",
+                "BEGIN",
+                "COMMIT AND CHAIN",
+                "ROLLBACK AND CHAIN",
+                "COMMIT; COMMIT AND CHAIN",
+                "START TRANSACTION WITH CONSISTENT SNAPSHOT",
+                "FLUSH PRIVILEGES",
+                "SET autocommit = 0; SAVEPOINT a; BEGIN",
+                "SET autocommit = 0; SET autocommit = 1",
+                "SET SESSION TRANSACTION READ WRITE",
+                "SET transaction_read_only = OFF",
+                "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED",
+                "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET SESSION TRANSACTION READ WRITE",
+                "CREATE TABLE sale (id INT)",
+                "TABLE seat; COMMIT AND CHAIN",
+                "BEGIN; COMMIT; COMMIT AND CHAIN",
+                "BEGIN; ROLLBACK; COMMIT AND CHAIN",
+                "BEGIN; COMMIT AND CHAIN; COMMIT AND CHAIN",
+                "BEGIN; SET SESSION TRANSACTION READ WRITE"
+            })
     void nextAccessModeIsDiscardedAsInMySql(String script) throws Exception {
         servers.assertSameResult(
                 "CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; " + script + "; INSERT INTO seat VALUES (1)");

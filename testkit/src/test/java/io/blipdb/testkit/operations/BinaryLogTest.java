@@ -112,6 +112,28 @@ class BinaryLogTest {
 
     @ParameterizedTest
     @EnumSource
+    void replicaAppliesDefinitionsWithAnyAlgorithmLockOrEngine(Product product) throws Exception {
+        SourceServer replica = startReplica(product, false);
+        executeScript("""
+                USE shop;
+                CREATE TABLE seat (id INT PRIMARY KEY, algorithm INT, instant INT, engine INT AS (algorithm = instant));
+                ALTER TABLE seat MODIFY id BIGINT, LOCK = NONE;
+                ALTER TABLE seat ADD code VARCHAR(20);
+                ALTER TABLE seat /*!50600 ALGORITHM INSTANT, */ MODIFY code VARCHAR(30);
+                ALTER TABLE seat ADD CHECK (algorithm = instant), ALGORITHM=INPLACE;
+                CREATE TABLE sale (id INT PRIMARY KEY) ENGINE'ARCHIVE';
+                INSERT INTO sale VALUES (1); DELETE FROM sale;
+                CREATE INDEX by_id ON sale (id) ALGORITHM = INPLACE LOCK = NONE;
+                ALTER TABLE sale ENGINE = MyISAM;
+                CREATE TABLE refund (id INT) ENGINE = MyISAM
+                  PARTITION BY RANGE (id) (PARTITION engine VALUES LESS THAN (9) ENGINE = MyISAM);
+                BEGIN; INSERT INTO seat VALUES (1, 2, 2, DEFAULT, 'a'); INSERT INTO sale VALUES (1); INSERT INTO refund VALUES (1); COMMIT""");
+
+        assertSameRows(replica, "SELECT * FROM shop.seat, shop.sale, shop.refund");
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void rowsThatOneTransactionInsertsAndDeletesAreLogged(Product product) throws Exception {
         SourceServer replica = startReplica(product, false);
         executeScript("""

@@ -109,11 +109,8 @@ class ReplicationKnownIssuesTest {
     @ValueSource(
             strings = {
                 "SET time_zone = 'Europe/Berlin'; CREATE TABLE seat (id INT PRIMARY KEY)",
-                "CREATE TABLE seat (id INT) ENGINE = ARCHIVE; INSERT INTO seat VALUES (1); DELETE FROM seat"
             })
-    @ExpectedFailure(
-            issue = "replica_stops_at_zone_or_engine",
-            message = "the replica's error.*(time zone|Can't find record)")
+    @ExpectedFailure(issue = "replica_stops_at_zone_or_engine", message = "the replica's error.*time zone")
     void replicaAppliesADefinitionThatDoesNotDependOnItsZoneOrEngine(String script) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
                 var replica =

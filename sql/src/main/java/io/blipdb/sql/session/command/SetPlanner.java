@@ -183,8 +183,11 @@ final class SetPlanner {
         }
         state.getVariables().setValue(variable, value);
         if (variable == SystemVariable.TRANSACTION_ISOLATION || variable == SystemVariable.TRANSACTION_READ_ONLY) {
-            state.getTransaction().updateNextCharacteristics(next -> TransactionCommands.overrideCharacteristics(
-                    next, value instanceof String level ? level : null, value instanceof Boolean readOnly ? readOnly : null));
+            state.getTransaction()
+                    .updateNextCharacteristics(next -> TransactionCommands.overrideCharacteristics(
+                            next,
+                            value instanceof String level ? level : null,
+                            value instanceof Boolean readOnly ? readOnly : null));
         }
     }
 

@@ -1,0 +1,59 @@
+package io.blipdb.sql.parser;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.TokenCursor.TextRange;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Marks the value of an ALGORITHM, LOCK or ENGINE clause, which a replica could reject or execute differently. */
+public final class ReplicaClause {
+    private final String replacement;
+
+    private ReplicaClause(String replacement) {
+        this.replacement = replacement;
+    }
+
+    /** Consumes the value of ALGORITHM or LOCK, which is one of {@code keywords}. */
+    static String parseMethod(TokenCursor tokens, String... keywords) {
+        int start = tokens.peek().start();
+        String method = tokens.expectAny(keywords);
+        // Every server can copy a table, and some changes succeed only that way.
+        if (!method.equals("COPY")) {
+            tokens.recordRange(new ReplicaClause("DEFAULT"), start);
+        }
+        return method;
+    }
+
+    static String parseEngine(TokenCursor tokens) {
+        int start = tokens.peek().start();
+        // A quoted name needs no whitespace beside it.
+        String replacement = tokens.isAt(TokenType.WORD) ? "InnoDB" : " InnoDB ";
+        String engine = NameParser.parseIdentifierOrString(tokens);
+        tokens.recordRange(new ReplicaClause(replacement), start);
+        return engine;
+    }
+
+    /** Returns the statement {@code sql} with values that any replica supports. */
+    public static String replaceValues(String sql, ParserOptions options) {
+        var tokens = new TokenCursor(new TokenReader(sql, 0, options, new int[0], true));
+        IdentityHashMap<Object, TextRange> ranges = tokens.trackRanges();
+        try {
+            StatementParser.parseStatement(tokens);
+        } catch (SqlException _) {
+            // The statement was prepared under other parser options.
+            return sql;
+        }
+        Map<TextRange, String> replacements =
+                new TreeMap<>(Comparator.comparingInt(TextRange::start).reversed());
+        ranges.forEach((node, range) -> {
+            if (node instanceof ReplicaClause clause) {
+                replacements.put(range, clause.replacement);
+            }
+        });
+        var text = new StringBuilder(sql);
+        replacements.forEach((range, replacement) -> text.replace(range.start(), range.end(), replacement));
+        return text.toString();
+    }
+}
