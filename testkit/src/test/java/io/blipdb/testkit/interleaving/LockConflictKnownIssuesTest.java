@@ -88,6 +88,29 @@ class LockConflictKnownIssuesTest {
         assertNoErrors(List.of(secondUpsert, thirdUpsert, lastUpsert));
     }
 
+    @Test
+    @ExpectedFailure(issue = "kill_query_in_replay_rolls_back", message = "the killed statement.*but was: 1213")
+    void killQueryDuringAReplayFailsOnlyItsStatement() {
+        String connectionId = cluster.executeStatement(first, "SELECT CONNECTION_ID()")
+                .listKeys()
+                .getFirst();
+        cluster.executeScript(first, """
+                BEGIN;
+                SELECT price INTO @id FROM event WHERE id = 10;
+                SELECT 1 FROM event WHERE id = @id FOR UPDATE""");
+        cluster.executeScript(
+                second, "UPDATE event SET price = 5 WHERE id = 10; BEGIN; SELECT 1 FROM event WHERE id = 5 FOR UPDATE");
+        // Its replay waits for the absent key 5.
+        CompletableFuture<Response> read = startStatement(first, "SELECT id FROM event WHERE id = 10 FOR UPDATE");
+
+        cluster.executeStatement(cluster.openConnection(0), "KILL QUERY " + connectionId);
+        cluster.executeStatement(second, "ROLLBACK");
+
+        assertThat(cluster.awaitResult(read).errorNumber())
+                .as("the killed statement")
+                .isEqualTo(1317);
+    }
+
     /** Returns once {@code sql} has ended or waits for a lock. */
     private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
         CompletableFuture<Response> response = connection.submitStatement(sql);

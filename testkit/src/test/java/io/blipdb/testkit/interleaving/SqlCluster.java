@@ -148,6 +148,12 @@ final class SqlCluster implements AutoCloseable {
         }
     }
 
+    /** Keeps all nodes from continuing an abandoned schema change, which they would do after a real-time delay. */
+    void stopSchemaChangeRecovery() {
+        awaitResult(CompletableFuture.runAsync(
+                () -> engines.forEach(engine -> engine.getCatalogService().close()), Thread::startVirtualThread));
+    }
+
     /** Keeps a node from applying commits until the returned action runs. */
     Runnable stallApply(int nodeId) {
         cluster.getNode(nodeId).getStoreDevice().suspend();

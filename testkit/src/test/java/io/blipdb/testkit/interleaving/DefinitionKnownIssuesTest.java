@@ -1,0 +1,83 @@
+package io.blipdb.testkit.interleaving;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Open bugs of DDL beside locks. The expected results are those of MySQL 8.4. */
+@Timeout(600)
+class DefinitionKnownIssuesTest {
+    private static final int LOCK_WAIT_TIMEOUT = 1205;
+    private static final String TABLE_COPY = "ALTER TABLE shop.seat MODIFY price DECIMAL(10, 2)";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection holder = cluster.openConnection(0);
+    private final SimulatedConnection other = cluster.openConnection(1);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(holder, """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.seat (id INT PRIMARY KEY, price INT);
+                INSERT INTO shop.seat VALUES (1, 100)""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "table_copy_releases_row_locks", message = "the error of the second lock.*but was: 0")
+    void rowLockExcludesDespiteACopyOfItsTable() {
+        String lock = "SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE";
+        cluster.executeScript(holder, "BEGIN; " + lock);
+        CompletableFuture<Response> copy = cluster.openConnection(2).submitStatement(TABLE_COPY);
+        // MySQL makes the copy wait for the holder, so this may time out.
+        cluster.waitUntil(copy::isDone);
+
+        cluster.executeScript(other, "SET innodb_lock_wait_timeout = 1, lock_wait_timeout = 1; BEGIN");
+        Response response = cluster.awaitResult(other.submitStatement(lock));
+        cluster.executeStatement(holder, "ROLLBACK");
+        cluster.awaitResult(copy);
+
+        assertThat(response.errorNumber()).as("the error of the second lock").isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "node_failure_frees_named_lock_during_schema_change",
+            message = "the lock is free during the change")
+    void schemaChangeDoesNotOutlastTheNamedLockOfItsSession() {
+        cluster.stopSchemaChangeRecovery();
+        String pendingChanges = "SELECT table_name FROM performance_schema.blipdb_schema_changes";
+        // Each batch takes virtual time, so the change is still pending when its node is cut off.
+        cluster.executeStatement(holder, "ALTER TABLE shop.seat ADD picture MEDIUMBLOB");
+        for (int id = 2; id <= 20; id++) {
+            cluster.executeStatement(holder, "INSERT INTO shop.seat VALUES (" + id + ", 100, REPEAT('x', 600000))");
+        }
+        cluster.executeStatement(holder, "DO GET_LOCK('migration', 0)");
+        CompletableFuture<Response> _ = holder.submitStatement(TABLE_COPY);
+        waitForRow(other, pendingChanges);
+
+        Runnable rejoin = cluster.evictNode(0);
+        checkState(cluster.waitUntil(() -> !cluster.getTransactionManager(1).isMemberInView(0)));
+        boolean isFree = queryValues(other, "SELECT GET_LOCK('migration', 0)").contains("1");
+        boolean isPending = !queryValues(other, pendingChanges).isEmpty();
+        rejoin.run();
+
+        assertThat(isFree && isPending).as("the lock is free during the change").isFalse();
+    }
+
+    private void waitForRow(SimulatedConnection connection, String sql) {
+        checkState(cluster.waitUntil(() -> !queryValues(connection, sql).isEmpty()), "No row from %s", sql);
+    }
+
+    private List<String> queryValues(SimulatedConnection connection, String sql) {
+        return cluster.executeStatement(connection, sql).listKeys();
+    }
+}
