@@ -23,7 +23,7 @@ public final class RoutedSession {
     /** How long an active session stays before balancing considers it again. */
     static final long BALANCING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** How long a request that has moved once tolerates a lagging channel. It doubles with each further move. */
+    /** How long a session that has moved once tolerates a lagging channel. It doubles with each further move. */
     private static final long LAG_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Well below the default eviction timeout, within which a session has to take over its locks. */
@@ -57,7 +57,10 @@ public final class RoutedSession {
     private long waitStartNanos;
     private boolean isAwaitingFence;
 
-    /** Each move starts the request and its replay again, so without a backoff short pauses could starve it. */
+    /**
+     * Each move starts the request and the replay again. Without a backoff, short pauses could starve the request, and
+     * the replays of many idle sessions could make each new node lag in turn.
+     */
     private long lagToleranceNanos;
 
     /**
@@ -310,6 +313,7 @@ public final class RoutedSession {
             return;
         }
         phase = Phase.REPEATABLE;
+        lagToleranceNanos = 0;
         hasProbed = false;
         if (canRebalance() && shouldRebalance(current.channel())) {
             router.countEvent(RouterCounter.BALANCING_MOVES);
@@ -427,9 +431,7 @@ public final class RoutedSession {
             return;
         }
         router.countEvent(reason);
-        if (phase != Phase.IDLE) {
-            lagToleranceNanos = Math.clamp(2 * lagToleranceNanos, LAG_TOLERANCE_NANOS, MAX_LAG_TOLERANCE_NANOS);
-        }
+        lagToleranceNanos = Math.clamp(2 * lagToleranceNanos, LAG_TOLERANCE_NANOS, MAX_LAG_TOLERANCE_NANOS);
         isAwaitingFence = phase == Phase.REPEATABLE;
         detachStream(stream, FrameType.ABANDON, isAwaitingFence);
         if (isAwaitingFence) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.router.core.RouterCounter;
 import io.blipdb.router.core.RouterStatus;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
@@ -74,6 +75,10 @@ final class ScriptedRouter {
         cluster.runFor(pauseDuration);
         resume.run();
         cluster.runFor(BLIP_DURATION);
+    }
+
+    long getFailoverMoveCount() {
+        return router.getCore().getStatus().counters().get(RouterCounter.FAILOVER_MOVES);
     }
 
     static CompletableFuture<Response> sendCommand(SimulatedClient client, int command, String argument) {
