@@ -14,7 +14,7 @@ directly where it is invalid for the derived type, or a number read as a number.
 **Rejected.** Always converting the client's value: `IF(c, ?, day) + 0` with `'2024-01-07'` gave 2024, where MySQL gives 20240107.
 
 **Still open.** JSON text is normalized in a select item and in `LENGTH`. Keeping it as text would report the item as a string, which drivers do not parse as JSON.
-`COALESCE` and the operand of `BETWEEN` still pass through the derived type.
+`COALESCE` and the operand of `BETWEEN` still pass through the derived type. Since this fix, `ROUND(IF(c, ?, day))` with 240105 gives that number, where MySQL gives 20240105.
 
 **Tests.** `ParameterComparisonTest`. For the open cases, `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged` and `parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
 

@@ -16,6 +16,7 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.metadata.CreateStatementText;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.Collation;
@@ -95,7 +96,7 @@ final class CreateViewStatement {
         List<String> names = statement.columnNames();
         if (names.isEmpty()) {
             names = IntStream.range(0, queryColumnNames.size())
-                    .mapToObj(i -> Identifiers.isValidName(queryColumnNames.get(i))
+                    .mapToObj(i -> SqlText.isValidName(queryColumnNames.get(i))
                             ? queryColumnNames.get(i)
                             : "Name_exp_" + (i + 1))
                     .toList();

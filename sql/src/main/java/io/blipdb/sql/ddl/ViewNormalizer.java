@@ -49,8 +49,9 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
 
     @Override
     public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {
-        rewriter.replaceWildcard(
+        rewriter.expandWildcard(
                 wildcard,
+                Lists.transform(columns, TableColumn::getName),
                 columns.stream()
                         .map(column -> quoteQualifier(column, Lists.transform(columns, TableColumn::table))
                                 + SqlQuoting.quoteIdentifier(column.getName()))
@@ -61,10 +62,8 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
     public void recordColumn(ColumnReference reference, TableColumn column, List<SourceTable> tables) {
         // The result of a set operation has no name.
         if (!column.table().getAlias().isEmpty()) {
-            rewriter.replaceColumn(
-                    reference,
-                    quoteQualifier(column, tables) + SqlQuoting.quoteIdentifier(reference.name()),
-                    SqlQuoting::quoteIdentifier);
+            rewriter.qualifyColumn(
+                    reference, quoteQualifier(column, tables) + SqlQuoting.quoteIdentifier(reference.name()));
         }
     }
 

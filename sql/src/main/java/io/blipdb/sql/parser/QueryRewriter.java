@@ -9,10 +9,14 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.With;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Replaces wildcards, names and natural joins in the text of a stored query. Nodes are those of {@link #getQuery()}. */
 public final class QueryRewriter {
@@ -23,6 +27,8 @@ public final class QueryRewriter {
             new TreeMap<>(Comparator.comparingInt(TokenCursor.TextRange::start)
                     .thenComparingInt(TokenCursor.TextRange::end)
                     .reversed());
+    private final Map<TokenCursor.TextRange, String> qualifiedColumns = new HashMap<>();
+    private final Set<String> wildcardColumnNames = new HashSet<>();
 
     public QueryRewriter(String text) {
         this.text = text;
@@ -35,8 +41,14 @@ public final class QueryRewriter {
         return query;
     }
 
+    /** Replaces {@code wildcard} with {@code columnList}, which references {@code columnNames}. */
+    public void expandWildcard(SelectItem.AllColumns wildcard, List<String> columnNames, String columnList) {
+        wildcardColumnNames.addAll(columnNames);
+        replaceWildcard(wildcard, columnList);
+    }
+
     /** Ignores a {@code wildcard} that the planner created. */
-    public void replaceWildcard(SelectItem.AllColumns wildcard, String columnList) {
+    private void replaceWildcard(SelectItem.AllColumns wildcard, String columnList) {
         TokenCursor.TextRange range = ranges.get(wildcard);
         if (range != null) {
             boolean isTableKeyword = text.charAt(range.end() - 1) != '*';
@@ -48,25 +60,38 @@ public final class QueryRewriter {
         replacements.put(requireNonNull(ranges.get(name)), replacement);
     }
 
-    /** Ignores a {@code reference} of another text. Each enclosing select item keeps its label, as an alias. */
-    public void replaceColumn(ColumnReference reference, String replacement, UnaryOperator<String> identifierQuoter) {
-        replaceNode(reference, replacement, identifierQuoter);
+    /** Ignores a {@code reference} of another text, and one in an item whose label is referenced but is no valid alias. */
+    public void qualifyColumn(ColumnReference reference, String qualifiedName) {
+        TokenCursor.TextRange range = ranges.get(reference);
+        if (range != null) {
+            qualifiedColumns.put(range, qualifiedName);
+        }
     }
 
-    private void replaceNode(Object replacedNode, String replacement, UnaryOperator<String> identifierQuoter) {
-        TokenCursor.TextRange range = ranges.get(replacedNode);
-        if (range == null || replacements.put(range, replacement) != null) {
-            return;
-        }
-        ranges.forEach((node, itemRange) -> {
-            if (node instanceof SelectItem.SingleColumn item
-                    && item.alias() == null
-                    && !(item.expression() instanceof ColumnReference)
-                    && itemRange.start() <= range.start()
-                    && range.end() <= itemRange.end()) {
-                insertText(itemRange.end(), " AS " + identifierQuoter.apply(item.label()));
-            }
-        });
+    /** Each enclosing select item keeps its label as an alias, unless nothing references it and MySQL would refuse it. */
+    private void replaceRange(TokenCursor.TextRange range, String replacement) {
+        replacements.put(range, replacement);
+        streamLabeledItems(range)
+                .filter(item -> SqlText.isValidName(item.label()) || isReferenced(item.label()))
+                .forEach(item -> insertText(
+                        requireNonNull(ranges.get(item)).end(), " AS " + SqlText.quoteIdentifier(item.label())));
+    }
+
+    /** Returns the select items whose labels contain the text of {@code range}. */
+    private Stream<SelectItem.SingleColumn> streamLabeledItems(TokenCursor.TextRange range) {
+        return ranges.entrySet().stream()
+                .filter(entry -> entry.getValue().start() <= range.start()
+                        && range.end() <= entry.getValue().end())
+                .flatMap(entry ->
+                        entry.getKey() instanceof SelectItem.SingleColumn item ? Stream.of(item) : Stream.empty())
+                .filter(item -> item.alias() == null && !(item.expression() instanceof ColumnReference));
+    }
+
+    private boolean isReferenced(String label) {
+        return wildcardColumnNames.contains(label)
+                || ranges.keySet().stream()
+                        .anyMatch(node -> node instanceof ColumnReference column
+                                && column.name().equalsIgnoreCase(label));
     }
 
     /** Gives the natural {@code join} the explicit {@code condition}. Ignores a join of another text. */
@@ -89,13 +114,12 @@ public final class QueryRewriter {
         }
         for (Object node : ranges.keySet()) {
             if (node instanceof TableName name && name.database() != null) {
-                replaceNode(name, SqlText.quoteIdentifier(name.name()), SqlText::quoteIdentifier);
+                replaceRange(requireNonNull(ranges.get(name)), SqlText.quoteIdentifier(name.name()));
             } else if (node instanceof ColumnReference column && database.equals(column.database())) {
-                replaceColumn(
-                        column,
+                replaceRange(
+                        requireNonNull(ranges.get(column)),
                         SqlText.quoteIdentifier(requireNonNull(column.table())) + "."
-                                + SqlText.quoteIdentifier(column.name()),
-                        SqlText::quoteIdentifier);
+                                + SqlText.quoteIdentifier(column.name()));
             } else if (node instanceof SelectItem.AllColumns wildcard
                     && wildcard.table() != null
                     && database.equals(wildcard.table().database())) {
@@ -121,8 +145,18 @@ public final class QueryRewriter {
     }
 
     public String buildText() {
+        qualifiedColumns.forEach((range, qualifiedName) -> {
+            if (streamLabeledItems(range)
+                    .allMatch(item -> SqlText.isValidName(item.label()) || !isReferenced(item.label()))) {
+                replaceRange(range, qualifiedName);
+            }
+        });
         StringBuilder result = new StringBuilder(text);
-        replacements.forEach((range, replacement) -> result.replace(range.start(), range.end(), replacement));
+        replacements.forEach((range, replacement) -> {
+            // Adjacent backticks would be an escaped one.
+            boolean needsSeparator = replacement.endsWith("`") && text.startsWith("`", range.end());
+            result.replace(range.start(), range.end(), needsSeparator ? replacement + " " : replacement);
+        });
         return result.toString();
     }
 }

@@ -15,7 +15,17 @@ public final class SqlText {
     private static final int RAW_BYTE_BASE = 0xDC00;
     static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+    public static final int MAX_NAME_LENGTH = 64;
+
     private SqlText() {}
+
+    /** Returns whether a schema object can have {@code name}. */
+    public static boolean isValidName(String name) {
+        return !name.isEmpty()
+                && name.length() <= MAX_NAME_LENGTH
+                && !name.endsWith(" ")
+                && name.chars().noneMatch(unit -> unit == 0 || Character.isSurrogate((char) unit));
+    }
 
     public static String decode(byte[] bytes, int offset, int length) {
         String text = new String(bytes, offset, length, UTF_8);

@@ -84,6 +84,16 @@ class RepeatedHourTest {
     }
 
     @Test
+    void quantifiedComparisonUsesTheDisplayedTimeOfEachRow() {
+        insertBothOccurrences();
+
+        // Row 1 has the latest instant, and row 8 the latest local time.
+        assertThat(connection.query(
+                        "SELECT '2024-10-27 02:10:00' > ALL (SELECT sold_at FROM sale WHERE id IN (1, 5, 8))"))
+                .containsExactly("0");
+    }
+
+    @Test
     void preparedStatementMatchesBothOccurrencesAfterTheTimeZoneChanges() {
         insertBothOccurrences();
         connection.execute("SET time_zone = '+01:00'");

@@ -74,6 +74,29 @@ class QueryComparisonTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT %s FROM seat, sale",
+                "SELECT (SELECT %s FROM sale) AS amount FROM seat",
+                "SELECT * FROM (SELECT %s FROM seat, sale) d",
+                "SELECT id`number` FROM seat, sale"
+            })
+    void mySqlAcceptsTheShownDefinitionOfAView(String viewQuery) throws Exception {
+        String longItem = "CASE WHEN price > 100 THEN price * 100 WHEN price > 50 THEN 0 ELSE price + id END";
+        String tables = """
+                CREATE TABLE seat (id INT);
+                CREATE TABLE sale (price INT);
+                INSERT INTO seat VALUES (1);
+                INSERT INTO sale VALUES (50);
+                """;
+        String definitions = servers.executeOnNode(tables + "CREATE VIEW report AS " + viewQuery.replace("%s", longItem)
+                + "; SELECT view_definition FROM information_schema.views WHERE table_schema = DATABASE()");
+
+        servers.assertSameResult(tables + "CREATE VIEW report AS " + definitions.substring(1, definitions.length() - 1)
+                + "; SELECT * FROM report");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT COUNT(*) FROM customer WHERE name = (SELECT MAX(document->>'$.name') FROM booking)",
                 "SELECT FIRST_VALUE(document->>'$.name') OVER () = name FROM booking, customer"
             })
@@ -134,6 +157,7 @@ class QueryComparisonTest {
     @ValueSource(
             strings = {
                 "SELECT COUNT(*) FROM customer WHERE details->>'$.name' IN (@name, 'x')",
+                "SELECT COUNT(*) FROM customer WHERE details->>'$.name' IN (@name, 5)",
                 "SELECT COUNT(*) FROM customer WHERE details->>'$.name' BETWEEN @name AND @name",
                 "SELECT COUNT(*) FROM customer WHERE details->>'$.name' <> @name",
                 "SELECT COUNT(*) FROM customer WHERE details->>'$.name' LIKE @name",

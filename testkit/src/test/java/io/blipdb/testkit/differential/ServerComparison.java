@@ -98,14 +98,27 @@ final class ServerComparison implements AutoCloseable {
 
     /** {@code driver} is the scheme of the JDBC URL, and {@code options} its query. */
     void assertSameResult(String driver, String options, ClientProgram program) throws SQLException {
-        databaseCount++;
-        String urlTemplate = "jdbc:%s://127.0.0.1:%%d/case%d?createDatabaseIfNotExist=true&%s"
-                .formatted(driver, databaseCount, options);
+        String urlTemplate = createUrlTemplate(driver, options);
         String expected = runProgram(program, urlTemplate.formatted(mysqlPort), "");
         String actual = runProgram(program, urlTemplate.formatted(nodePort), nodePassword);
         assertThat(actual)
                 .withFailMessage("MySQL: %s, BlipDB: %s", expected, actual)
                 .isEqualTo(expected);
+    }
+
+    /** Returns the result of {@code script} on the node alone. */
+    String executeOnNode(String script) throws SQLException {
+        return runProgram(
+                connector -> connector.openSession().executeScript(script),
+                createUrlTemplate("mysql", "").formatted(nodePort),
+                nodePassword);
+    }
+
+    /** Returns the JDBC URL of a new database, with a placeholder for the port. */
+    private String createUrlTemplate(String driver, String options) {
+        databaseCount++;
+        return "jdbc:%s://127.0.0.1:%%d/case%d?createDatabaseIfNotExist=true&%s"
+                .formatted(driver, databaseCount, options);
     }
 
     @Override

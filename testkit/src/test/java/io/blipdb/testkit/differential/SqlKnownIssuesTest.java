@@ -66,6 +66,44 @@ class SqlKnownIssuesTest {
                 SELECT result FROM report WHERE id = '1'""".formatted(viewQuery));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM seat GROUP BY id HAVING EXISTS (SELECT 1 FROM sale WHERE seat_id = id)",
+                "SELECT ROW_NUMBER() OVER (ORDER BY id) AS a, RANK() OVER (ORDER BY id) AS b FROM seat, sale",
+                "SELECT id + 1 FROM seat, sale GROUP BY id + 1 WITH ROLLUP",
+                "SELECT * FROM (SELECT CASE WHEN seat_id > 100 THEN seat_id * 100 WHEN seat_id > 50 THEN 0 ELSE id END FROM seat, sale) d",
+                "SELECT GROUPING(id) FROM seat, sale GROUP BY id WITH ROLLUP"
+            })
+    @ExpectedFailure(
+            issue = "view_keeps_unqualified_names",
+            message = "MySQL: \\[.+], BlipDB: (\\[]|error (1052|3602))")
+    void addedColumnDoesNotChangeAView(String viewQuery) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT);
+                CREATE TABLE sale (seat_id INT);
+                INSERT INTO seat VALUES (3);
+                INSERT INTO sale VALUES (3);
+                CREATE VIEW report AS %s;
+                ALTER TABLE sale ADD id INT;
+                SELECT * FROM report ORDER BY 1""".formatted(viewQuery));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0.333333333, x], BlipDB: \\[0.3333, x]")
+    void quotientInAUnionWithTextKeepsItsDigits() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT);
+                INSERT INTO seat VALUES (1);
+                SELECT * FROM (SELECT id / 3 FROM seat UNION ALL SELECT 'x') d""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "view_refuses_repeated_label", message = "MySQL: 0 affected, BlipDB: error 1060")
+    void viewGetsDistinctNamesForRepeatedLabels() throws Exception {
+        servers.assertSameResult("CREATE TABLE seat (id INT); CREATE VIEW report AS SELECT id + 1, id + 1 FROM seat");
+    }
+
     @Test
     @ExpectedFailure(issue = "optional_filter_gives_warning", message = "MySQL: \\[0], BlipDB: \\[[1-9]")
     void operandThatNoRowEvaluatesGivesNoWarning() throws Exception {
@@ -165,6 +203,8 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "SELECT COUNT(*) FROM (SELECT details FROM customer) d WHERE details->>'$.name' = @name",
+                "SELECT COUNT(*) FROM customer c WHERE EXISTS (SELECT 1 FROM customer WHERE c.details->>'$.name' = @name)",
+                "SET NAMES utf8mb3; SELECT COUNT(*) = 2 FROM customer WHERE details->>'$.name' = @name",
                 "SELECT COUNT(*) FROM customer WHERE name IN (SELECT 'ANN' UNION SELECT 'ann' ORDER BY 1)"
             })
     @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[[02]]")
@@ -192,6 +232,7 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "SET @value = 20240105; PREPARE query FROM 'SELECT COALESCE(?, TIMESTAMP(''2024-01-01'', sold_at)) = 20240105 FROM sale'",
+                "SET @value = 240105; PREPARE query FROM 'SELECT ROUND(IF(id = 1, ?, DATE(sold_at))) = 20240105 FROM sale'",
                 "SET @value = 20240105; PREPARE query FROM 'SELECT IF(id = 1, ?, sold_at) BETWEEN 1 AND 20240106 FROM sale'"
             })
     @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[1], BlipDB: \\[(0|null)]")

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.SqlText;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -15,27 +16,19 @@ import java.util.stream.Stream;
 
 /** The rules for the names of schema objects. */
 public final class Identifiers {
-    private static final int MAX_LENGTH = 64;
-
     private Identifiers() {}
 
     /** Throws {@code invalidNameError} if {@code name} is malformed, and error 1059 if it is too long. */
     public static void checkName(String name, ErrorCode invalidNameError) {
-        if (!isValidName(name)) {
-            throw new SqlException(name.length() > MAX_LENGTH ? ErrorCode.TOO_LONG_IDENT : invalidNameError, name);
+        if (!SqlText.isValidName(name)) {
+            throw new SqlException(
+                    name.length() > SqlText.MAX_NAME_LENGTH ? ErrorCode.TOO_LONG_IDENT : invalidNameError, name);
         }
     }
 
     /** Unlike other names, that of a foreign key or check may end with a space. */
     static void checkConstraintName(String name) {
         checkName(name.stripTrailing(), ErrorCode.WRONG_NAME_FOR_INDEX);
-    }
-
-    public static boolean isValidName(String name) {
-        return !name.isEmpty()
-                && name.length() <= MAX_LENGTH
-                && !name.endsWith(" ")
-                && name.chars().noneMatch(unit -> unit == 0 || Character.isSurrogate((char) unit));
     }
 
     /** Throws {@code duplicateError} with the first name that repeats an earlier one in any letter case. */

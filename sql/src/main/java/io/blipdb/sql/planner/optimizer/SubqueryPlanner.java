@@ -91,7 +91,9 @@ public final class SubqueryPlanner {
         Expression comparedValue = Coercions.coerceTo(column, Coercions.getComparisonType(operand, column));
         RowSource rows = isCorrelated
                 ? source.get()
-                : retainRows(new ExtremeRows(source.get(), comparedValue, FrameSlots.ofColumns(columns)));
+                : canBeRepeatedTime(operand, column)
+                        ? retainedSource.get()
+                        : retainRows(new ExtremeRows(source.get(), comparedValue, FrameSlots.ofColumns(columns)));
         return new QuantifiedSubquery(rows, Comparisons.create(operator, operand, column), all);
     }
 
@@ -146,6 +148,13 @@ public final class SubqueryPlanner {
         return Optional.of(condition);
     }
 
+    /** Returns whether {@code operand} can be compared with the local times of {@code column}, instead of its instants. */
+    private boolean canBeRepeatedTime(Expression operand, RowValue column) {
+        return state.getContext().hasOffsetTransitions()
+                && column.type().kind() == TypeKind.TIMESTAMP
+                && operand.variability().isFixedInStatement();
+    }
+
     /** A constant local time can equal two TIMESTAMP values, so it filters the hashed rows instead of being a key. */
     private RowSource createHashLookup(List<Expression> operands) {
         List<Expression> filters = new ArrayList<>();
@@ -154,9 +163,7 @@ public final class SubqueryPlanner {
         for (int index = 0; index < columns.size(); index++) {
             RowValue column = columns.get(index);
             Expression operand = operands.get(index);
-            if (state.getContext().hasOffsetTransitions()
-                    && column.type().kind() == TypeKind.TIMESTAMP
-                    && operand.variability().isFixedInStatement()) {
+            if (canBeRepeatedTime(operand, column)) {
                 filters.add(Comparisons.create(ComparisonOperator.EQUAL, operand, column));
             } else {
                 buildValues.add(column);

@@ -83,7 +83,7 @@ final class IndexedCollations {
 
     private void recordOperand(ExpressionNode operand, List<ExpressionNode> comparedValues) {
         Collation collation = findCollation(operand, () -> scope.bindOperand(operand));
-        if (collation != null && comparedValues.stream().allMatch(this::isConstant)) {
+        if (collation != null && comparedValues.stream().allMatch(this::isNonNumericConstant)) {
             collationsByOperand.put(operand, collation);
         }
     }
@@ -114,8 +114,10 @@ final class IndexedCollations {
         return null;
     }
 
-    private boolean isConstant(ExpressionNode node) {
-        return scope.bindOperand(node).dependencies() == Dependencies.NONE;
+    private boolean isNonNumericConstant(ExpressionNode node) {
+        Conjunct.Operand bound = scope.bindOperand(node);
+        return bound.dependencies() == Dependencies.NONE
+                && !bound.expression().type().isNumeric();
     }
 
     private boolean isSubstitute(

@@ -1,0 +1,11 @@
+# ADD COLUMN still changes some views
+
+**Found by** an independent test of the fixes of queries. **Open**; no fix was tried.
+
+**Symptom.** After `ALTER TABLE sale ADD id`, a view with `GROUP BY id HAVING EXISTS (SELECT 1 FROM sale WHERE seat_id = id)` loses its rows.
+Over a join, a repeated window or a computed key of `ROLLUP` gives error 1052, and `GROUPING(id)` gives 3602.
+
+**Cause.** [The qualification](bug-view-columns-rebind.md) sees only the names that `BlockScope.bindLocalName` resolves. These are matched with a key or window that is bound already.
+A referenced item with [a long label](bug-long-view-label-stops-replica.md) is not rewritten either.
+
+**Test.** `SqlKnownIssuesTest.addedColumnDoesNotChangeAView`.
