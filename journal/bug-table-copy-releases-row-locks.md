@@ -1,13 +1,16 @@
-# A table copy releases row locks
+# A table copy released the row locks of open transactions
 
-**Found by** an independent test of the core.
+**Found by** an independent test of the core, as a repeated charge in its history check.
 
-**Symptom.** In a history with concurrent DDL, two clients charged for one order under `FOR UPDATE`. An `ALTER TABLE` that copies the table does not wait for the holder, and afterwards a second
-transaction locks the same row. The first gets 1213 later. Locks of writes are lost too, as are keys of an index that is added or dropped. A transaction that was queued before the copy can get an outdated row, and then 1213.
-In MySQL 8.4 the second waits. Release 0.2.0 has the bug too.
+**Symptom.** After `ALTER TABLE ... MODIFY price DECIMAL(10,2)`, `FOR UPDATE` returned a row that an open transaction had locked. That one got 1213 later.
 
-**Cause.** A lock names a keyspace. The publication switches to new keyspaces, and `TableChanges.deleteKeyspace` deletes the old ones without a lock.
+**Cause.** Locks name keyspaces, and a copy has new ones.
 
-**Open.** No fix was tried. The publication would have to wait for the holders, as `LOCK TABLES` does.
+**Fix.** An index records its former keyspaces, and statements respect the locks on their keys there. The lock table's rules are unchanged, so it needs no cluster version.
+Locking the table for the publication was rejected: one idle holder would block all writers behind that request.
 
-**Test.** `DefinitionKnownIssuesTest.rowLockExcludesDespiteACopyOfItsTable`, an expected failure.
+**Remains.** [Keys that the change adds, drops or converts](bug-new-key-ignores-row-locks.md), a transaction that outlasts 16 copies, and nodes of earlier releases, which ignore the record.
+
+**Test.** `TableCopyLockTest`.
+
+**Cost.** A new field in the catalog record, and one counter test per locked key and former keyspace. Speed was not measured. Transactions that queue during the publication can hold a row in both keyspaces, and so deadlock.

@@ -2,6 +2,8 @@ package io.blipdb.replication;
 
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +136,12 @@ public interface Transaction extends AutoCloseable {
 
     /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
+
+    /**
+     * Maps keyspaces of the current statement to those from which their keys were copied. The statement waits for the
+     * locks that other transactions hold on its keys there.
+     */
+    void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds);
 
     /** Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. */
     void lockKeyspace(int keyspaceId, LockMode mode);

@@ -35,6 +35,20 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
         return new Access(AccessKind.READ, key, end, columnMask);
     }
 
+    /** Returns the same access to another keyspace. */
+    public Access withKeyspaceId(int keyspaceId) {
+        // The end of a range can be the start of the next keyspace.
+        int offset = keyspaceId - Keys.getKeyspaceId(key);
+        return new Access(
+                kind, addToKeyspaceId(key, offset), end == null ? null : addToKeyspaceId(end, offset), columnMask);
+    }
+
+    private static byte[] addToKeyspaceId(byte[] key, int offset) {
+        byte[] result = key.clone();
+        System.arraycopy(Keys.getKeyspaceStart(Keys.getKeyspaceId(key) + offset), 0, result, 0, Keys.KEYSPACE_ID_BYTES);
+        return result;
+    }
+
     public byte[] getExclusiveEnd() {
         return end == null ? Keys.getSuccessor(key) : end;
     }

@@ -190,6 +190,22 @@ public final class LockManager {
         return table.listKeyLocks(owner.id, range);
     }
 
+    /** Returns whether another transaction holds an explicit lock that conflicts with {@code access}. */
+    public boolean hasConflictingHolder(LockOwner owner, Access access) {
+        return table.hasConflictingHolder(owner.id, access);
+    }
+
+    public boolean mayHaveLockInKeyspace(int keyspaceId) {
+        return table.mayHaveLockInKeyspace(keyspaceId);
+    }
+
+    /** Returns whether {@code owner} holds explicit locks, but none of {@code locks}. */
+    public boolean holdsOnlyOtherLocks(LockOwner owner, List<Access> locks) {
+        return owner.hasSentCommand
+                && table.hasHolder(owner.id, holder -> !holder.grantedLocks.isEmpty())
+                && locks.stream().noneMatch(lock -> isHeld(owner, lock));
+    }
+
     /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
     public List<Access> listInsertLocks(LockOwner owner, List<Access> reads) {
         return table.listInsertLocks(owner.id, reads);

@@ -41,7 +41,11 @@ final class LockQueues {
     }
 
     boolean mayHaveLockInKeyspace(Access access) {
-        return lockCounts[getGroup(access)] > 0;
+        return mayHaveLockInKeyspace(Keys.getKeyspaceId(access.key()));
+    }
+
+    boolean mayHaveLockInKeyspace(int keyspaceId) {
+        return lockCounts[Math.floorMod(keyspaceId, GROUP_COUNT)] > 0;
     }
 
     /** Returns false only if no lock overlaps {@code access}. For most keys it reads no memory that changes often. */

@@ -118,6 +118,22 @@ final class LockTable {
                         && !lock.mode.isCompatibleWith(mode));
     }
 
+    /** Like {@link #hasConflict} without waiters. It traverses all locks if the search for a range is not prepared. */
+    boolean hasConflictingHolder(long transactionId, Access access) {
+        if (!queues.needsPreparation(access)) {
+            return hasConflict(transactionId, access, false);
+        }
+        return !listConflictingKeyLocks(transactionId, access).isEmpty();
+    }
+
+    /** See {@link LockManager#listKeyLocks}. */
+    Set<Lock> listConflictingKeyLocks(long transactionId, Access range) {
+        RowLockMode mode = RowLockMode.of(range);
+        return listKeyLocks(
+                List.of(range),
+                lock -> lock.holder.transactionId != transactionId && !lock.mode.isCompatibleWith(mode));
+    }
+
     /**
      * Returns the granted locks on single keys of {@code accesses} that match {@code predicate}. It changes nothing, so it
      * traverses all locks once if the search for a range is not prepared.

@@ -41,12 +41,18 @@ final class SharedLockTable {
                         || current.hasConflict(transactionId, access, true));
     }
 
+    boolean hasConflictingHolder(long transactionId, Access access) {
+        return hasConflict(transactionId, access)
+                && readTable(current -> current.hasConflictingHolder(transactionId, access));
+    }
+
+    boolean mayHaveLockInKeyspace(int keyspaceId) {
+        return table.getQueues().mayHaveLockInKeyspace(keyspaceId);
+    }
+
     /** See {@link LockManager#listKeyLocks}. */
     List<Access> listKeyLocks(long transactionId, Access range) {
-        RowLockMode mode = RowLockMode.of(range);
-        Predicate<Lock> isConflict =
-                lock -> lock.holder.transactionId != transactionId && !lock.mode.isCompatibleWith(mode);
-        return readTable(current -> current.listKeyLocks(List.of(range), isConflict)).stream()
+        return readTable(current -> current.listConflictingKeyLocks(transactionId, range)).stream()
                 .map(lock -> lock.access)
                 .toList();
     }

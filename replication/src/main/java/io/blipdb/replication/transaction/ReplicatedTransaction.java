@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -334,6 +335,11 @@ public final class ReplicatedTransaction implements Transaction {
                         waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : kind,
                         waitPolicy,
                         mode == LockMode.CERTIFIED_AFTER_INSERTS);
+    }
+
+    @Override
+    public void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
+        settings.setFormerKeyspaceIds(formerKeyspaceIds);
     }
 
     @Override

@@ -93,6 +93,9 @@ final class TransactionLocks {
     /** Whether a barrier or a lock request of this statement brings every commit that was acknowledged before it. */
     private boolean hasBarrier = true;
 
+    /** Whether every lock of the transaction is from an unconfirmed execution of this statement, unknown to the client. */
+    private boolean holdsOnlyUnconfirmedLocks;
+
     private int staleExecutionCount;
     private int insertWaitCount;
     private long statementStartSeqno;
@@ -119,6 +122,7 @@ final class TransactionLocks {
         deniedLocks = null;
         restartAllowed = true;
         hasAwaitedHolders = false;
+        holdsOnlyUnconfirmedLocks = false;
         followsLogRound = false;
         staleExecutionCount = 0;
         insertWaitCount = 0;
@@ -168,6 +172,8 @@ final class TransactionLocks {
         if (policy != LockWaitPolicy.SKIP_LOCKED && !settings.skipsUnheldRows()) {
             var read = new Access(AccessKind.READ, key, end, ColumnMask.EXISTENCE);
             claims.addGapRead(read, policy == LockWaitPolicy.NOWAIT);
+            settings.listFormerAccesses(read)
+                    .forEach(former -> claims.addGapRead(former, policy == LockWaitPolicy.NOWAIT));
             // The inserter may commit between the snapshot and the search for its lock.
             claimCurrentRead(read);
         }
@@ -193,6 +199,7 @@ final class TransactionLocks {
     /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
     Availability getAvailability(Access access) {
         if ((deniedLocks != null && deniedLocks.contains(access))
+                || !listFormerConflicts(access).isEmpty()
                 || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
             return Availability.UNAVAILABLE;
         }
@@ -261,8 +268,9 @@ final class TransactionLocks {
             return ReplicatedTransaction.COMPLETED;
         }
         isConfirming = true;
+        holdsOnlyUnconfirmedLocks |= !settings.getLockOwner().hasSentCommand();
         var confirmation = new Confirmation(isExecuting);
-        return confirmation.awaitInserts(confirmation::lockReads);
+        return confirmation.awaitInserts(confirmation::awaitFormerLocks);
     }
 
     /** Returns whether the current statement's locking reads, and its writes with them, exclude across nodes. */
@@ -325,6 +333,11 @@ final class TransactionLocks {
 
     /** Returns whether the lock is held. A range that overlaps only other ranges is left to certification. */
     private boolean claimImmediately(Access access) {
+        List<Access> formerConflicts = listFormerConflicts(access);
+        if (!formerConflicts.isEmpty()) {
+            formerConflicts.forEach(this::claimFormerLockImmediately);
+            return false;
+        }
         if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
@@ -336,6 +349,26 @@ final class TransactionLocks {
             claimBetweenAbsentKeys(access);
         }
         return false;
+    }
+
+    /** Returns {@code access} for each former keyspace in which another transaction holds a conflicting lock. */
+    private List<Access> listFormerConflicts(Access access) {
+        List<Access> formerAccesses = settings.listFormerAccesses(access);
+        return formerAccesses.isEmpty()
+                ? formerAccesses
+                : formerAccesses.stream()
+                        .filter(former -> manager.hasConflictingHolder(settings.getLockOwner(), former))
+                        .toList();
+    }
+
+    /** This node may not have applied the holder's end, so a statement that can restart first asks through the log. */
+    private void claimFormerLockImmediately(Access former) {
+        if (restartAllowed && (deniedLocks == null || !deniedLocks.contains(former))) {
+            claims.immediateLocks.add(former);
+        } else if (former.end() == null
+                || !manager.listKeyLocks(settings.getLockOwner(), former).isEmpty()) {
+            throw refuseLockedRow();
+        }
     }
 
     /** Fails if a denied {@code range} has a locked row, and otherwise claims it without its locked absent keys. */
@@ -448,6 +481,37 @@ final class TransactionLocks {
             });
         }
 
+        /** Waits for the transactions that locked the statement's keys before a copy of their table. */
+        CompletableFuture<@Nullable Void> awaitFormerLocks() {
+            if (!settings.hasFormerKeyspaces()) {
+                return lockReads();
+            }
+            List<Access> conflicts = new ArrayList<>();
+            for (List<Access> accesses :
+                    List.of(claims.readKeys, claims.ranges, claims.writtenKeys, claims.indexEntries)) {
+                accesses.forEach(access -> conflicts.addAll(listFormerConflicts(access)));
+            }
+            // A waiter that kept these locks would make later statements wait in the former keyspace too.
+            LockPurpose purpose = owner.hasSentCommand() ? LockPurpose.PROGRESS : LockPurpose.INSTANT;
+            List<Access> locks = LockSets.coverAccesses(conflicts).stream()
+                    .map(this::preferWaitOnlyLock)
+                    .toList();
+            return acquireLocks(locks, List.of(), purpose, () -> {
+                if (!conflicts.isEmpty() && isOnlyStatement && restartAllowed) {
+                    throw statement.restartOnLatestSnapshot();
+                }
+                return lockReads();
+            });
+        }
+
+        /** A wait-only lock cannot replace {@code lock} if that is a range, or if its holders have shared locks. */
+        private Access preferWaitOnlyLock(Access lock) {
+            Access waitOnly = InsertLocks.createWaitOnlyLock(lock.key());
+            return lock.end() == null && hasInsertLocks() && manager.hasConflictingHolder(owner, waitOnly)
+                    ? waitOnly
+                    : lock;
+        }
+
         CompletableFuture<@Nullable Void> lockReads() {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
@@ -471,7 +535,22 @@ final class TransactionLocks {
             List<Access> missing = manager.omitHeld(owner, accesses, purpose);
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
-            return acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
+            TransactionSnapshot.Step acquisition = () -> acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
+            return continueAfter(holdsObsoleteLocks(locks) ? manager.releaseLocks(owner) : null, acquisition);
+        }
+
+        /**
+         * Returns whether a query needs none of the rows that its discarded executions have locked. It would hold them
+         * while it waits for {@code locks}, in any key order, so two readers of a queue's first row could deadlock.
+         */
+        private boolean holdsObsoleteLocks(List<Access> locks) {
+            return holdsOnlyUnconfirmedLocks
+                    && promisesReads
+                    && restartAllowed
+                    && !isExecuting
+                    && claims.ranges.isEmpty()
+                    && !statement.hasWrites()
+                    && manager.holdsOnlyOtherLocks(owner, locks);
         }
 
         /** Returns whether the statement is a write that has to lock implicitly. A locking read never does. */
@@ -574,6 +653,7 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> completeConfirmation() {
+            holdsOnlyUnconfirmedLocks = false;
             if (promisesReads && manager.isReplicated()) {
                 claims.recordPromise();
             }

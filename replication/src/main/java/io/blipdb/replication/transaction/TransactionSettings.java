@@ -1,9 +1,14 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.lock.LockOwner;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +22,7 @@ final class TransactionSettings {
     private @Nullable LockOwner lockOwner;
     private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
     private boolean skipsUnheldRows;
+    private Map<Integer, List<Integer>> formerKeyspaceIds = Map.of();
     private StatementKind statementKind = StatementKind.QUERY;
 
     TransactionSettings(TransactionServices services, Executor executor) {
@@ -53,6 +59,28 @@ final class TransactionSettings {
 
     void setLockWaitTimeout(Duration timeout) {
         lockWaitTimeout = timeout;
+    }
+
+    void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
+        this.formerKeyspaceIds = formerKeyspaceIds;
+    }
+
+    boolean hasFormerKeyspaces() {
+        return !formerKeyspaceIds.isEmpty();
+    }
+
+    /** Returns {@code access} for each former keyspace of its index that may still have locks. */
+    List<Access> listFormerAccesses(Access access) {
+        if (formerKeyspaceIds.isEmpty()) {
+            return List.of();
+        }
+        List<Access> accesses = new ArrayList<>();
+        for (int keyspaceId : formerKeyspaceIds.getOrDefault(Keys.getKeyspaceId(access.key()), List.of())) {
+            if (services.locks().mayHaveLockInKeyspace(keyspaceId)) {
+                accesses.add(access.withKeyspaceId(keyspaceId));
+            }
+        }
+        return accesses;
     }
 
     boolean skipsUnheldRows() {

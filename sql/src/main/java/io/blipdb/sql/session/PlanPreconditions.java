@@ -20,6 +20,9 @@ final class PlanPreconditions {
         if (plan.needsWriteAccess()) {
             checkWritable(state, account);
         }
+        if (transaction != null) {
+            transaction.setFormerKeyspaceIds(plan.formerKeyspaceIds());
+        }
         if (transaction != null
                 && (plan.changesData() || !state.getTransaction().isAutocommitted())) {
             recordDescriptorReads(plan, transaction);

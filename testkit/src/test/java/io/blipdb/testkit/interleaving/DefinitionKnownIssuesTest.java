@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 /** Open bugs of DDL beside locks. The expected results are those of MySQL 8.4. */
 @Timeout(600)
 class DefinitionKnownIssuesTest {
-    private static final int LOCK_WAIT_TIMEOUT = 1205;
     private static final String TABLE_COPY = "ALTER TABLE shop.seat MODIFY price DECIMAL(10, 2)";
 
     @AutoClose
@@ -29,23 +28,6 @@ class DefinitionKnownIssuesTest {
                 CREATE DATABASE shop;
                 CREATE TABLE shop.seat (id INT PRIMARY KEY, price INT);
                 INSERT INTO shop.seat VALUES (1, 100)""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "table_copy_releases_row_locks", message = "the error of the second lock.*but was: 0")
-    void rowLockExcludesDespiteACopyOfItsTable() {
-        String lock = "SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE";
-        cluster.executeScript(holder, "BEGIN; " + lock);
-        CompletableFuture<Response> copy = cluster.openConnection(2).submitStatement(TABLE_COPY);
-        // MySQL makes the copy wait for the holder, so this may time out.
-        cluster.waitUntil(copy::isDone);
-
-        cluster.executeScript(other, "SET innodb_lock_wait_timeout = 1, lock_wait_timeout = 1; BEGIN");
-        Response response = cluster.awaitResult(other.submitStatement(lock));
-        cluster.executeStatement(holder, "ROLLBACK");
-        cluster.awaitResult(copy);
-
-        assertThat(response.errorNumber()).as("the error of the second lock").isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
     @Test

@@ -153,7 +153,9 @@ final class CollationMigration {
     private static TableDefinition createTarget(Table table, CatalogEditor editor) {
         List<Index> rebuiltIndexes = listRebuiltIndexes(table);
         List<Index> indexes = new ArrayList<>(table.getIndexes());
-        indexes.replaceAll(index -> rebuiltIndexes.contains(index) ? index.withKeyspaceId(editor.allocateId()) : index);
+        indexes.replaceAll(index -> rebuiltIndexes.contains(index)
+                ? index.withKeyspaceId(editor.allocateId()).withPredecessor(index)
+                : index);
         return table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, indexes);
     }
 

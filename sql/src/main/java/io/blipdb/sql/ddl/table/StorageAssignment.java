@@ -43,16 +43,21 @@ final class StorageAssignment {
     }
 
     List<Index> assignKeyspaces() {
-        ListMultimap<EntryFormat, Integer> reusableIds = ArrayListMultimap.create();
-        if (source != null && !needsRebuild(source)) {
-            source.getIndexes()
-                    .forEach(index -> reusableIds.put(EntryFormat.of(index, source.getColumns()), index.keyspaceId()));
+        ListMultimap<EntryFormat, Index> predecessors = ArrayListMultimap.create();
+        boolean keepsKeyspaces = source != null && !needsRebuild(source);
+        if (source != null) {
+            source.getIndexes().forEach(index -> predecessors.put(EntryFormat.of(index, source.getColumns()), index));
         }
         List<Index> assigned = new ArrayList<>();
         for (Index index : indexes) {
-            List<Integer> candidates = reusableIds.get(EntryFormat.of(index, columns));
-            int keyspaceId = candidates.isEmpty() ? idAllocator.getAsInt() : candidates.removeFirst();
-            assigned.add(index.withKeyspaceId(keyspaceId));
+            List<Index> candidates = predecessors.get(EntryFormat.of(index, columns));
+            if (candidates.isEmpty()) {
+                assigned.add(index.withKeyspaceId(idAllocator.getAsInt()));
+            } else {
+                Index predecessor = candidates.removeFirst();
+                int keyspaceId = keepsKeyspaces ? predecessor.keyspaceId() : idAllocator.getAsInt();
+                assigned.add(index.withKeyspaceId(keyspaceId).withPredecessor(predecessor));
+            }
         }
         return assigned;
     }

@@ -12,6 +12,8 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
         return isTemporary(from)
                 ? new MapCursor(store.getRange(from, to), reverse)
                 : replicated.scan(from, to, reverse, columnMask, mode, waitPolicy);
+    }
+
+    @Override
+    public void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
+        replicated.setFormerKeyspaceIds(formerKeyspaceIds);
     }
 
     @Override

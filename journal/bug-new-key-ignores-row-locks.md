@@ -1,0 +1,11 @@
+# Row locks do not exclude through a key that was added, dropped or converted
+
+**Found by** an independent test of the core, with [the same fault of every table copy](bug-table-copy-releases-row-locks.md).
+
+**Symptom.** An open transaction's row can be locked again after `MODIFY id VARCHAR(10)`, and its value inserted again after `ADD UNIQUE`. One transaction gets 1213 later; the stored data stays right.
+
+**Cause.** A lock has only the bytes of its key. The new key has other bytes, or no former keyspace.
+
+**Open.** No fix was tried. Statements would have to compute each row's former keys, or the publication would have to wait for lock holders without blocking writers or starving.
+
+**Test.** Two expected failures in `TableCopyLockTest`.

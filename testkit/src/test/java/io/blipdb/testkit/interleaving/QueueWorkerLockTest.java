@@ -1,0 +1,95 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Workers at READ COMMITTED lock the first job of a queue whose inserts commit out of key order. */
+@Timeout(300)
+class QueueWorkerLockTest {
+    private static final String LOCKING_READ = "SELECT id FROM job WHERE done = 0 ORDER BY id LIMIT 1 FOR UPDATE";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    @BeforeEach
+    void createQueue() {
+        cluster.executeScript(cluster.openConnection(0), """
+                CREATE DATABASE d;
+                CREATE TABLE d.job (id INT PRIMARY KEY, done INT);
+                INSERT INTO d.job VALUES (5, 0), (6, 0), (8, 1), (9, 1)""");
+    }
+
+    @Test
+    void workersDoNotDeadlock() {
+        assertWorkersSucceed(beginTransaction(0), beginTransaction(1));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "later_queue_read_deadlocks", message = "the errors.*1213")
+    void workersWithEarlierLocksDoNotDeadlock() {
+        SimulatedConnection first = beginTransaction(0);
+        SimulatedConnection second = beginTransaction(1);
+        cluster.executeStatement(first, "SELECT id FROM job WHERE id = 8 FOR UPDATE");
+        cluster.executeStatement(second, "SELECT id FROM job WHERE id = 9 FOR UPDATE");
+
+        assertWorkersSucceed(first, second);
+    }
+
+    @Test
+    void restartKeepsLocksOfEarlierStatement() {
+        SimulatedConnection holder = beginTransaction(0);
+        SimulatedConnection worker = beginTransaction(1);
+        cluster.executeStatement(holder, "UPDATE job SET done = 1 WHERE id = 5");
+        cluster.executeStatement(worker, "SELECT id FROM job WHERE id = 9 FOR UPDATE");
+        CompletableFuture<Response> read = startRead(worker);
+        cluster.executeStatement(holder, "COMMIT");
+        cluster.awaitResult(read);
+
+        assertThat(cluster.awaitResult(holder.submitStatement("SELECT id FROM job WHERE id = 9 FOR UPDATE NOWAIT"))
+                        .errorNumber())
+                .isEqualTo(3572);
+    }
+
+    /** {@code first} gets job 5 and then waits for job 4. {@code second} gets job 4 once it is done, and needs job 5. */
+    private void assertWorkersSucceed(SimulatedConnection first, SimulatedConnection second) {
+        SimulatedConnection upperHolder = beginTransaction(2);
+        SimulatedConnection lowerHolder = beginTransaction(2);
+        cluster.executeStatement(upperHolder, LOCKING_READ);
+        CompletableFuture<Response> firstRead = startRead(first);
+        cluster.executeScript(
+                lowerHolder, "INSERT INTO job VALUES (4, 0); COMMIT; BEGIN; UPDATE job SET done = 1 WHERE id = 4");
+        CompletableFuture<Response> secondRead = startRead(second);
+        cluster.executeStatement(upperHolder, "ROLLBACK");
+        cluster.runUntil(firstRead::isDone, Duration.ofMillis(100));
+        cluster.executeStatement(lowerHolder, "COMMIT");
+
+        cluster.waitUntil(() -> firstRead.isDone() || secondRead.isDone());
+        cluster.executeStatement(firstRead.isDone() ? first : second, "COMMIT");
+
+        assertThat(List.of(firstRead, secondRead))
+                .map(read -> cluster.awaitResult(read).errorNumber())
+                .as("the errors")
+                .containsOnly(0);
+    }
+
+    private SimulatedConnection beginTransaction(int nodeIndex) {
+        SimulatedConnection connection = cluster.openConnection(nodeIndex);
+        cluster.executeScript(connection, "USE d; SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
+        return connection;
+    }
+
+    /** Returns once the read has ended or waits for a lock. */
+    private CompletableFuture<Response> startRead(SimulatedConnection connection) {
+        CompletableFuture<Response> response = connection.submitStatement(LOCKING_READ);
+        cluster.runUntil(response::isDone, Duration.ofMillis(100));
+        return response;
+    }
+}

@@ -1,0 +1,143 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The row locks of a transaction that is open while ALTER TABLE copies their table. */
+@Timeout(300)
+class TableCopyLockTest {
+    private static final String COPY_ACTION = "MODIFY price DECIMAL(10, 2)";
+    private static final String LOCKING_READ = "SELECT paid FROM t WHERE id = 7 FOR UPDATE";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection holder = cluster.openConnection(0);
+    private final SimulatedConnection waiter = cluster.openConnection(1);
+
+    @BeforeEach
+    void beginTransactions() {
+        cluster.executeScript(holder, """
+                CREATE DATABASE d;
+                USE d;
+                CREATE TABLE t (id INT PRIMARY KEY, code INT UNIQUE, paid INT, price INT);
+                INSERT INTO t VALUES (7, 70, 0, 1), (8, 80, 0, 2);
+                BEGIN""");
+        cluster.executeScript(waiter, "USE d; SET innodb_lock_wait_timeout = 1; BEGIN");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT paid FROM t WHERE id = 7 FOR UPDATE | SELECT paid FROM t WHERE code = 70 FOR UPDATE     | 1205
+            SELECT paid FROM t WHERE id = 7 FOR UPDATE | SELECT paid FROM t WHERE id = 7 FOR UPDATE NOWAIT | 3572
+            SELECT paid FROM t WHERE id = 7 FOR UPDATE | SELECT paid FROM t FOR SHARE NOWAIT               | 3572
+            SELECT paid FROM t WHERE id = 7 FOR UPDATE | UPDATE t SET paid = 1 WHERE id = 8                | 0
+            SELECT paid FROM t WHERE id = 7 FOR SHARE  | SELECT paid FROM t WHERE id = 7 FOR SHARE         | 0
+            SELECT paid FROM t WHERE id = 7 FOR SHARE  | DELETE FROM t WHERE id = 7                        | 1205
+            SELECT paid FROM t WHERE id > 7 FOR UPDATE | INSERT INTO t VALUES (9, 90, 0, 3)                | 1205
+            SELECT paid FROM t WHERE id > 7 FOR UPDATE | SELECT paid FROM t FOR UPDATE NOWAIT              | 3572
+            INSERT INTO t VALUES (9, 90, 0, 3)         | INSERT INTO t VALUES (10, 90, 0, 4)               | 1205
+            UPDATE t SET paid = 1 WHERE id = 7         | UPDATE t SET paid = 2 WHERE id = 7                | 1205
+            """)
+    void lockExcludesAfterCopy(String holderSql, String waiterSql, int expectedError) {
+        cluster.executeStatement(holder, holderSql);
+        alterTable(COPY_ACTION);
+
+        assertWaiterError(waiterSql, expectedError);
+        // A failed statement must not leave a lock that admits its repetition.
+        assertWaiterError(waiterSql, expectedError);
+
+        cluster.executeStatement(holder, "ROLLBACK");
+        assertWaiterError(waiterSql, 0);
+    }
+
+    @Test
+    void waiterReadsCommitOfHolderAfterSeveralChanges() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        alterTable(COPY_ACTION);
+        alterTable("ADD note INT");
+        alterTable("MODIFY price VARCHAR(20)");
+        CompletableFuture<Response> read =
+                waiter.submitStatement("SELECT paid INTO @paid FROM t WHERE id = 7 FOR UPDATE");
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+        assertThat(read).isNotDone();
+
+        cluster.executeScript(holder, "UPDATE t SET paid = 8 WHERE id = 7; COMMIT");
+
+        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
+        assertWaiterError("INSERT INTO t (id) VALUES (@paid)", 1062);
+    }
+
+    @Test
+    void earlierWaiterReadsCommitOfHolder() {
+        cluster.executeStatement(waiter, "SET innodb_lock_wait_timeout = 3600");
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> read =
+                waiter.submitStatement("SELECT paid INTO @paid FROM t WHERE id = 7 FOR UPDATE");
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+        alterTable(COPY_ACTION);
+
+        cluster.executeScript(holder, "UPDATE t SET paid = 8 WHERE id = 7; COMMIT");
+
+        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
+        assertThat(cluster.executeStatement(waiter, "SELECT @paid").rows())
+                .isEqualTo(cluster.executeStatement(holder, "SELECT 8").rows());
+    }
+
+    @Test
+    void skipLockedSkipsRowAfterCopy() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        alterTable(COPY_ACTION);
+
+        assertThat(cluster.executeStatement(waiter, "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+                        .rows())
+                .isEqualTo(cluster.executeStatement(waiter, "SELECT id FROM t WHERE id = 8")
+                        .rows());
+    }
+
+    @Test
+    void readCommittedWaitsForInsertAfterCopy() {
+        cluster.executeStatement(holder, "INSERT INTO t VALUES (9, 90, 0, 3)");
+        alterTable(COPY_ACTION);
+        cluster.executeScript(waiter, "COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN");
+
+        assertWaiterError("SELECT id FROM t WHERE id > 8 FOR UPDATE", 1205);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "new_key_ignores_row_locks", message = "the error of the waiter")
+    void lockExcludesAfterConversionOfPrimaryKey() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        alterTable("MODIFY id VARCHAR(10)");
+
+        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "new_key_ignores_row_locks", message = "the error of the waiter")
+    void insertExcludesInAddedUniqueKey() {
+        cluster.executeStatement(holder, "INSERT INTO t VALUES (9, 90, 0, 3)");
+        alterTable("ADD UNIQUE (price)");
+
+        assertWaiterError("INSERT INTO t VALUES (10, 100, 0, 3)", 1205);
+    }
+
+    private void alterTable(String action) {
+        cluster.executeStatement(cluster.openConnection(2), "ALTER TABLE d.t " + action);
+    }
+
+    private void assertWaiterError(String sql, int expectedError) {
+        assertThat(cluster.awaitResult(waiter.submitStatement(sql)).errorNumber())
+                .as("the error of the waiter")
+                .isEqualTo(expectedError);
+    }
+}
