@@ -10,4 +10,4 @@
 
 **Test.** `SessionMoveFaultTest.workerKeepsAJobThatItsEarlierSkipLockedReadWouldNowReturn` and `workerKeepsAJobThatItHasSkippedBefore`.
 
-**Cost.** 8 bytes per row count towards the record's 1 MiB. A transaction that has locked such rows at cluster version 3 and moves at version 4 gets 1213.
+**Cost.** 8 bytes per row count towards the record's 1 MiB.

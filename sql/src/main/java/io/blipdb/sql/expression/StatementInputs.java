@@ -36,7 +36,7 @@ public final class StatementInputs {
         NAMED_LOCK,
         /** The connection id of another session that holds a named lock. Nodes know it from cluster version 4. */
         NAMED_LOCK_OWNER,
-        /** The encoded {@link LockedRows}, if there are any. Nodes know it from cluster version 4. */
+        /** The encoded {@link LockedRows} of a statement with SKIP LOCKED. Nodes know it from cluster version 4. */
         LOCKED_ROWS
     }
 
@@ -115,19 +115,22 @@ public final class StatementInputs {
         return random.nextDouble();
     }
 
-    /** With {@code repeatsOriginal}, only the rows that the original execution has locked are eligible. */
+    /**
+     * With {@code repeatsOriginal}, only the rows that the original execution has locked are eligible, or all if it has
+     * left no record of them, as below cluster version 4.
+     */
     public LockedRows getLockedRows(boolean repeatsOriginal) {
         checkState(maxSizeBytes > 0, "UNRECORDED is shared between threads, and cannot hold locked rows");
         if (lockedRows == null) {
             Queue<Object> original = originalValues.get(new Source(Kind.LOCKED_ROWS));
-            byte[] encoded = original == null ? new byte[0] : (byte[]) original.element();
+            byte[] encoded = original == null ? null : (byte[]) original.element();
             lockedRows = new LockedRows(repeatsOriginal ? encoded : null, maxSizeBytes);
         }
         return lockedRows;
     }
 
     public List<Input> getRecordedInputs() {
-        if (lockedRows == null || lockedRows.getSizeBytes() == 0) {
+        if (lockedRows == null) {
             return List.copyOf(inputs);
         }
         List<Input> recorded = new ArrayList<>(inputs);
@@ -136,7 +139,6 @@ public final class StatementInputs {
     }
 
     public long getSizeBytes() {
-        int rowBytes = lockedRows == null ? 0 : lockedRows.getSizeBytes();
-        return rowBytes == 0 ? sizeBytes : sizeBytes + INPUT_OVERHEAD_BYTES + rowBytes;
+        return lockedRows == null ? sizeBytes : sizeBytes + INPUT_OVERHEAD_BYTES + lockedRows.getSizeBytes();
     }
 }

@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 public record RowLocking(RowSource input, List<RowAccess> tables) implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        // Requested before the first row, so that a read without rows is recorded too.
+        LockedRows statementRows = skipsLockedRows() ? context.findLockedRows() : null;
         return input.produceRows(frame, context, () -> {
             for (RowAccess table : tables) {
-                if (frame[table.keySlot()] instanceof byte[] key && !tryLockRow(key, table, context)) {
+                if (frame[table.keySlot()] instanceof byte[] key && !tryLockRow(key, table, statementRows, context)) {
                     return true;
                 }
             }
@@ -22,8 +24,17 @@ public record RowLocking(RowSource input, List<RowAccess> tables) implements Row
         });
     }
 
-    private static boolean tryLockRow(byte[] key, RowAccess table, StatementContext context) {
-        LockedRows lockedRows = table.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? context.findLockedRows() : null;
+    private boolean skipsLockedRows() {
+        for (RowAccess table : tables) {
+            if (table.waitPolicy() == LockWaitPolicy.SKIP_LOCKED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean tryLockRow(byte[] key, RowAccess table, @Nullable LockedRows statementRows, StatementContext context) {
+        LockedRows lockedRows = table.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? statementRows : null;
         boolean isLocked = (lockedRows == null || lockedRows.isEligible(key))
                 && context.getTransaction().lockRow(key, table.lockMode(), table.waitPolicy());
         if (isLocked && lockedRows != null) {
