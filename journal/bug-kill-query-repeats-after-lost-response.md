@@ -8,12 +8,11 @@
 
 **Fix.** `KILL QUERY` returns once the router has acknowledged the response. A ping says how many pings are unanswered, which acknowledges every frame before the latest heartbeat that the router has.
 Routers of release 0.2.0 omit the number, and never have more than 8. If the router leaves the stream first, the repeated statement is interrupted on its next node. A request that is still running after 1 s is pinned instead.
-The resumption and the `KILL` carry the index of the request, so a session that has moved after receiving the error is not interrupted twice.
+A session that has moved after receiving the error is [not interrupted twice](bug-kill-query-interrupts-two-statements.md).
 
-**Limit.** The wait ends when the router has been silent for `eviction_timeout`. Until `KILL QUERY` returns, it can also interrupt the next statement of a session that has moved, if the router is of release 0.2.0
-or if the first node fails before its answer is sent.
+**Limit.** The wait ends when the router has been silent for `eviction_timeout`.
 
 **Test.** `SessionMoveFaultTest.killedStatementIsNotRepeatedAfterItsResponseIsLost`, the two tests after it, and `ChannelAcknowledgementsTest`.
 
 **Cost.** `KILL QUERY` of a routed session waits for two pings instead of a barrier, or nine with a router of release 0.2.0. On a node that is cut off it interrupts at once, but returns after up to `eviction_timeout` instead of 1 s.
-A ping has 1 more byte and a resumption 8, which release 0.2.0 ignores.
+A ping has 1 more byte, which release 0.2.0 ignores.

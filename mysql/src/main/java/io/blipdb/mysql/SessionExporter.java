@@ -27,6 +27,7 @@ final class SessionExporter {
     private long sentSettingsVersion = -1;
     private byte[] sentSettings = Fields.NO_BYTES;
     private boolean hasSentBaseSettings;
+    private List<Long> sentKillRequestIds = List.of();
 
     /** Whether the router lacks {@link #sentSettings}, because a replay has assigned other values than the original. */
     private boolean hasReplayedSettings;
@@ -62,6 +63,7 @@ final class SessionExporter {
     /** Records that the session has been recreated from {@code resumed}, which the router still holds. */
     void markResumed(ResumedSession resumed) {
         sentSettingsVersion = session.getSettingsVersion();
+        sentKillRequestIds = RoutedKillHistory.decodeRequestIds(resumed);
         boolean hasReplayed = !resumed.resumption().record().isEmpty();
         sentSettings = hasReplayed ? signSettings(migration.exportSettings()) : resumed.signedSettings();
         hasReplayedSettings = !Arrays.equals(sentSettings, resumed.signedSettings());
@@ -87,7 +89,7 @@ final class SessionExporter {
             return new Progress(flags, List.of(), Fields.NO_BYTES, Fields.NO_BYTES);
         }
         boolean hasNewSettings = session.getSettingsVersion() != sentSettingsVersion;
-        List<StateEntry> changes = updateSettings(additions, listStatementChanges());
+        List<StateEntry> changes = updateKillHistory(updateSettings(additions, listStatementChanges()));
         statements.clearChanges();
         flags |= Progress.MOVABLE;
         byte[] status = encodeStatus(0, CommandDispatcher.NO_CONTINUATION);
@@ -114,6 +116,9 @@ final class SessionExporter {
         if (hasSentBaseSettings) {
             changes = addChange(changes, RoutedSettings.BASE_KEY, Fields.NO_BYTES);
         }
+        if (!continuesRequest) {
+            changes = addKillHistory(changes, migration.getKillHistory().getRequestIds());
+        }
         return new Progress(
                 Progress.MOVABLE | Progress.CLEARS_RECORD | (continuesRequest ? Progress.CONTINUES : 0),
                 changes,
@@ -128,7 +133,7 @@ final class SessionExporter {
     }
 
     private Progress describeAbortedSession(int flags) {
-        List<StateEntry> changes = updateSettings(null, listStatementChanges());
+        List<StateEntry> changes = updateKillHistory(updateSettings(null, listStatementChanges()));
         statements.clearChanges();
         return new Progress(
                 flags | Progress.RESUMABLE_AFTER_LOSS | Progress.CLEARS_RECORD,
@@ -181,6 +186,19 @@ final class SessionExporter {
             changes = addChange(changes, RoutedSettings.BASE_KEY, base);
         }
         return changes;
+    }
+
+    private List<StateEntry> updateKillHistory(List<StateEntry> otherChanges) {
+        List<Long> requestIds = migration.getKillHistory().getRequestIds();
+        List<StateEntry> changes = addKillHistory(otherChanges, requestIds);
+        sentKillRequestIds = requestIds;
+        return changes;
+    }
+
+    private List<StateEntry> addKillHistory(List<StateEntry> changes, List<Long> requestIds) {
+        return requestIds.equals(sentKillRequestIds)
+                ? changes
+                : addChange(changes, RoutedKillHistory.KEY, signer.sign(RoutedKillHistory.encodeRequestIds(requestIds)));
     }
 
     /** Most responses have no changes, and share the immutable empty list. */

@@ -100,7 +100,7 @@ final class StreamTransport implements Transport {
 
     void resumeSession(ResumedSession resumed) {
         session.getMigration().setResuming(true);
-        session.getMigration().setArrivalRequestIndex(resumed.resumption().requestIndex());
+        session.getMigration().getKillHistory().restoreRequestIds(RoutedKillHistory.decodeRequestIds(resumed));
         endpoint.getLoop().addConnection(connection);
         SessionResumer started = new SessionResumer(connection, resumed, result -> finishResumption(resumed, result));
         resumer = started;

@@ -160,8 +160,7 @@ class ChannelEndpointTest {
                         executed.status(),
                         List.of(
                                 recordedBegin,
-                                new RecordedRequest(RawClient.encodePacket(execute), executed.additions())),
-                        0)
+                                new RecordedRequest(RawClient.encodePacket(execute), executed.additions())))
                 .writeTo(resumption);
         Random random = new Random(1);
 
@@ -202,7 +201,7 @@ class ChannelEndpointTest {
     private static boolean isResumed(RawChannel target, int streamId, byte[] status, byte[] settings)
             throws InterruptedException {
         List<StateEntry> state = List.of(new StateEntry(RoutedSettings.LATEST_KEY, settings));
-        target.deliverFrame(FrameType.RESUME, streamId, new Resumption(false, 1, state, status, List.of(), 0)::writeTo);
+        target.deliverFrame(FrameType.RESUME, streamId, new Resumption(false, 1, state, status, List.of())::writeTo);
         target.deliverPayload(streamId, RawClient.encodeCommand(COM_QUERY, "DO 1"));
         return target.readFrame(FrameType.RESPONSE, FrameType.CLOSE).type() == FrameType.RESPONSE;
     }

@@ -26,7 +26,6 @@ final class SessionImage {
     private long recordBytes;
     private int flags;
     private int moveCount;
-    private long completedRequestCount;
 
     /** Nodes send only changes, so a session whose state was discarded can never move again. */
     private boolean isStateDiscarded;
@@ -36,7 +35,6 @@ final class SessionImage {
     /** {@code request} is null if it was too large to keep. */
     void applyProgress(Progress progress, byte @Nullable [] request) {
         flags = progress.flags();
-        completedRequestCount += progress.hasFlag(Progress.CONTINUES) ? 0 : 1;
         if (isStateDiscarded) {
             return;
         }
@@ -94,7 +92,7 @@ final class SessionImage {
             // The transaction is aborted from here on, so a further move loses nothing.
             flags |= Progress.MOVABLE;
         }
-        return new Resumption(isProbe, ++moveCount, List.copyOf(state.values()), status, record, completedRequestCount);
+        return new Resumption(isProbe, ++moveCount, List.copyOf(state.values()), status, record);
     }
 
     private void applyChange(StateEntry change) {

@@ -9,15 +9,13 @@ import java.util.List;
  *
  * @param isProbe whether the node reports if the replay is the same, and takes nothing over before {@link FrameType#PROMOTE}
  * @param moveCount increases with each resumption, so that the latest one owns the session's locks
- * @param requestIndex the number of requests that the connection has completed, or 0 from release 0.2.0, which omits it
  */
 public record Resumption(
         boolean isProbe,
         int moveCount,
         List<StateEntry> state,
         byte[] status,
-        List<RecordedRequest> record,
-        long requestIndex) {
+        List<RecordedRequest> record) {
     /** The packet of a request in the open transaction, and the {@link Progress#additions} of its response. */
     public record RecordedRequest(byte[] packet, byte[] additions) {
         static RecordedRequest readFrom(ByteBuf source) {
@@ -36,14 +34,12 @@ public record Resumption(
                 source.readInt(),
                 Fields.readList(source, StateEntry::readFrom),
                 Fields.readArray(source),
-                Fields.readList(source, RecordedRequest::readFrom),
-                source.isReadable() ? source.readLong() : 0);
+                Fields.readList(source, RecordedRequest::readFrom));
     }
 
     public void writeTo(ByteBuf target) {
         Fields.writeList(target.writeBoolean(isProbe).writeInt(moveCount), state, StateEntry::writeTo);
         Fields.writeArray(target, status);
         Fields.writeList(target, record, RecordedRequest::writeTo);
-        target.writeLong(requestIndex);
     }
 }

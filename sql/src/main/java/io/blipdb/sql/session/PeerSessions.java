@@ -22,7 +22,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
 final class PeerSessions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerSessions.class);
     private static final int LOCAL_ID = -1;
-    private static final long NO_REQUEST_INDEX = -1;
     private static final long RESEND_INTERVAL_MILLIS = 100;
     private static final long RESERVATION_INTERVAL_MILLIS = 1000;
     private static final Duration OUTCOME_RETENTION = Duration.ofMinutes(5);
@@ -42,51 +40,22 @@ final class PeerSessions implements AutoCloseable {
     /**
      * A KILL, the answer to one, or else the ids from the receiver's range that are open on the sender. An answer without
      * an {@code outcome} withdraws the sender's earlier one. Release 0.2.0 ignores it.
-     *
-     * @param targetRequestIndex the index of the routed connection's request that a KILL QUERY has interrupted, if any.
-     *     Release 0.2.0 ignores it.
      */
-    record Message(
-            long requestId,
-            @Nullable KillRequest request,
-            @Nullable KillOutcome outcome,
-            List<Long> openIds,
-            @Nullable Long targetRequestIndex) {
-        Message(long requestId, @Nullable KillRequest request, @Nullable KillOutcome outcome, List<Long> openIds) {
-            this(requestId, request, outcome, openIds, null);
-        }
-    }
-
-    /** One execution of a KILL on this node. Its {@code outcome} is empty if the session is moving. */
-    private record LocalKill(
-            CompletableFuture<Optional<KillOutcome>> outcome,
-            @Nullable Long targetRequestIndex) {
-        static LocalKill createCompleted(@Nullable KillOutcome outcome) {
-            return new LocalKill(CompletableFuture.completedFuture(Optional.ofNullable(outcome)), null);
-        }
-    }
+    record Message(long requestId, @Nullable KillRequest request, @Nullable KillOutcome outcome, List<Long> openIds) {}
 
     /** {@code silentNodeIds} may contain {@link #LOCAL_ID}, and {@code localOutcomes} is this node's cache for the KILL. */
     private record PendingKill(
             Message message,
             Set<Integer> silentNodeIds,
-            ConcurrentMap<Long, LocalKill> localOutcomes,
-            AtomicLong targetRequestIndex,
-            CompletableFuture<KillOutcome> outcome) {
-        Message createRequestMessage() {
-            long index = targetRequestIndex.get();
-            return index == NO_REQUEST_INDEX
-                    ? message
-                    : new Message(message.requestId(), message.request(), null, List.of(), index);
-        }
-    }
+            ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> localOutcomes,
+            CompletableFuture<KillOutcome> outcome) {}
 
     private final SessionRegistry sessions;
     private final PeerMessenger messenger;
     private final Map<Long, PendingKill> pendingKills = new ConcurrentHashMap<>();
 
     /** A request that is sent again must not interrupt a later statement. */
-    private final Cache<Long, LocalKill> outcomesByRequestId = Caffeine.newBuilder()
+    private final Cache<Long, CompletableFuture<Optional<KillOutcome>>> outcomesByRequestId = Caffeine.newBuilder()
             .expireAfterWrite(OUTCOME_RETENTION)
             .maximumSize(10_000)
             .build();
@@ -126,7 +95,6 @@ final class PeerSessions implements AutoCloseable {
                 new Message(requestId, request, null, List.of()),
                 Sets.newConcurrentHashSet(listNodeIds()),
                 new ConcurrentHashMap<>(),
-                new AtomicLong(NO_REQUEST_INDEX),
                 new CompletableFuture<>());
         pendingKills.put(requestId, kill);
         kill.outcome().whenComplete((_, _) -> pendingKills.remove(requestId));
@@ -138,72 +106,69 @@ final class PeerSessions implements AutoCloseable {
      * A router that misses the end of a stream resumes its session on another node. So a routed session counts as killed
      * only once every node of the view has a notice of that, and its statement only once the router cannot repeat it.
      *
-     * @param targetRequestIndex a session that has arrived after this request has had its response, and is not interrupted
+     * @return no outcome while the session is moving
      */
-    private LocalKill killLocalSession(KillRequest request, @Nullable Long targetRequestIndex) {
+    private CompletableFuture<Optional<KillOutcome>> killLocalSession(long requestId, KillRequest request) {
         Session target = sessions.findSession(request.connectionId());
-        if (target != null
-                && targetRequestIndex != null
-                && target.getMigration().getArrivalRequestIndex() > targetRequestIndex) {
-            return LocalKill.createCompleted(KillOutcome.KILLED);
+        if (target != null && target.getMigration().getKillHistory().isAcknowledged(requestId)) {
+            return createAnswer(KillOutcome.KILLED);
         }
         if (!request.isNotice() && sessions.isAwaitingMove(request, target)) {
-            return LocalKill.createCompleted(null);
+            return createAnswer(null);
         }
         if (request.isNotice() || target == null || !target.getMigration().isRouted()) {
-            return LocalKill.createCompleted(
+            return createAnswer(
                     target == null && !request.isNotice() ? KillOutcome.NOT_FOUND : sessions.killSession(request));
         }
-        long requestIndex = target.getMigration().getRequestIndex();
+        if (request.queryOnly() && SessionRegistry.isPermitted(request, target)) {
+            target.getMigration().getKillHistory().addRequestId(requestId);
+        }
         KillOutcome outcome = sessions.killSession(request);
         if (outcome != KillOutcome.KILLED) {
             // After NOT_FOUND the target has just been unregistered, and the next request learns whether it has moved.
-            return LocalKill.createCompleted(outcome == KillOutcome.DENIED ? outcome : null);
+            return createAnswer(outcome == KillOutcome.DENIED ? outcome : null);
         }
-        if (request.queryOnly()) {
-            return new LocalKill(
-                    target.getMigration()
-                            .checkDeparture()
-                            .thenApply(hasLeft -> hasLeft ? Optional.empty() : Optional.of(outcome)),
-                    requestIndex);
-        }
-        return new LocalKill(
-                killSession(KillRequest.createNotice(request.connectionId())).thenApply(_ -> Optional.of(outcome)),
-                null);
+        return request.queryOnly()
+                ? target.getMigration()
+                        .checkDeparture()
+                        .thenApply(hasLeft -> hasLeft ? Optional.empty() : Optional.of(outcome))
+                : killSession(KillRequest.createNotice(request.connectionId())).thenApply(_ -> Optional.of(outcome));
+    }
+
+    private static CompletableFuture<Optional<KillOutcome>> createAnswer(@Nullable KillOutcome outcome) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(outcome));
     }
 
     /**
      * Reports a session that throws, as one does whose event loop has shut down, as not found. The exception would stop the
      * node in the handler of a peer's message, and cancel the resend task on the timer.
      */
-    private LocalKill tryKillLocalSession(Message message) {
+    private CompletableFuture<Optional<KillOutcome>> tryKillLocalSession(Message message) {
         KillRequest request = requireNonNull(message.request());
         try {
-            return killLocalSession(request, message.targetRequestIndex());
+            return killLocalSession(message.requestId(), request);
         } catch (RuntimeException failure) {
             LOG.warn("KILL of connection {} failed", request.connectionId(), failure);
-            return LocalKill.createCompleted(KillOutcome.NOT_FOUND);
+            return createAnswer(KillOutcome.NOT_FOUND);
         }
     }
 
     /**
      * Executes the KILL of {@code message}, unless {@code outcomes} shows that it is under way or has found its session.
      *
-     * @param answerHandler receives an answer without an outcome while that is pending
+     * @param answerHandler receives null while the outcome is pending
      */
     private void answerRequest(
-            Message message, ConcurrentMap<Long, LocalKill> outcomes, Consumer<Message> answerHandler) {
-        long requestId = message.requestId();
-        LocalKill kill = outcomes.computeIfAbsent(requestId, _ -> tryKillLocalSession(message));
-        if (!kill.outcome().isDone()) {
-            answerHandler.accept(new Message(requestId, null, null, List.of(), kill.targetRequestIndex()));
+            Message message, ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> outcomes, Consumer<@Nullable KillOutcome> answerHandler) {
+        CompletableFuture<Optional<KillOutcome>> answer = outcomes.computeIfAbsent(message.requestId(), _ -> tryKillLocalSession(message));
+        if (!answer.isDone()) {
+            answerHandler.accept(null);
         }
-        kill.outcome().thenAccept(outcome -> {
+        answer.thenAccept(outcome -> {
             if (outcome.orElse(KillOutcome.NOT_FOUND) == KillOutcome.NOT_FOUND) {
-                outcomes.remove(requestId, kill);
+                outcomes.remove(message.requestId(), answer);
             }
-            answerHandler.accept(
-                    new Message(requestId, null, outcome.orElse(null), List.of(), kill.targetRequestIndex()));
+            answerHandler.accept(outcome.orElse(null));
         });
     }
 
@@ -221,7 +186,7 @@ final class PeerSessions implements AutoCloseable {
     private void sendRequests(PendingKill kill) {
         List<Integer> nodeIds = listNodeIds();
         kill.silentNodeIds().retainAll(nodeIds);
-        Message message = kill.createRequestMessage();
+        Message message = kill.message();
         for (int nodeId : isNotice(kill) ? kill.silentNodeIds() : nodeIds) {
             if (nodeId == LOCAL_ID) {
                 answerRequest(message, kill.localOutcomes(), answer -> recordAnswer(kill, LOCAL_ID, answer));
@@ -232,11 +197,7 @@ final class PeerSessions implements AutoCloseable {
         completeIfAnswered(kill);
     }
 
-    private static void recordAnswer(PendingKill kill, int nodeId, Message answer) {
-        if (answer.targetRequestIndex() != null) {
-            kill.targetRequestIndex().accumulateAndGet(answer.targetRequestIndex(), Math::max);
-        }
-        KillOutcome outcome = answer.outcome();
+    private static void recordAnswer(PendingKill kill, int nodeId, @Nullable KillOutcome outcome) {
         if (outcome == null) {
             kill.silentNodeIds().add(nodeId);
             return;
@@ -275,9 +236,9 @@ final class PeerSessions implements AutoCloseable {
         KillRequest request = message.request();
         PendingKill kill = pendingKills.get(message.requestId());
         if (request != null) {
-            answerRequest(message, outcomesByRequestId.asMap(), answer -> sendMessage(senderId, answer));
+            answerRequest(message, outcomesByRequestId.asMap(), outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
         } else if (kill != null) {
-            recordAnswer(kill, senderId, message);
+            recordAnswer(kill, senderId, message.outcome());
         }
         message.openIds().forEach(sessions::reserveId);
     }

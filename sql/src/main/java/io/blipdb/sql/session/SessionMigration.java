@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +31,7 @@ public final class SessionMigration {
     private final SqlEngine engine;
     private final SessionLocks userLocks;
     private final TransactionRecorder recorder;
+    private final QueryKillHistory killHistory = new QueryKillHistory();
 
     private @Nullable RequestReplay requestReplay;
     private volatile int moveCount;
@@ -40,8 +40,6 @@ public final class SessionMigration {
     private long channelId;
     private int streamId;
     private Supplier<CompletableFuture<Boolean>> departureCheck = () -> CompletableFuture.completedFuture(false);
-    private volatile long arrivalRequestIndex;
-    private final AtomicLong responseCount = new AtomicLong();
     private volatile boolean isResuming;
     private boolean isMoving;
     private boolean expectsRowLocks;
@@ -81,9 +79,8 @@ public final class SessionMigration {
         this.streamId = streamId;
     }
 
-    /** Sets the number of requests that the connection has completed on earlier streams. */
-    public void setArrivalRequestIndex(long requestIndex) {
-        arrivalRequestIndex = requestIndex;
+    public QueryKillHistory getKillHistory() {
+        return killHistory;
     }
 
     /** Marks the time from the arrival of a moved session until its request in flight has started again. */
@@ -233,7 +230,6 @@ public final class SessionMigration {
      * transaction, so nobody would take over the row locks that it has got here.
      */
     public void recordResponse(BooleanSupplier isFenced) {
-        responseCount.lazySet(responseCount.get() + 1);
         if (!hasResponded) {
             hasResponded = true;
             replayedLockNames = Set.of();
@@ -289,16 +285,6 @@ public final class SessionMigration {
     CompletableFuture<Boolean> checkDeparture() {
         return CompletableFuture.supplyAsync(departureCheck, session.getClient().getEventLoop())
                 .thenCompose(check -> check);
-    }
-
-    /** Any thread may call it. */
-    long getArrivalRequestIndex() {
-        return arrivalRequestIndex;
-    }
-
-    /** Returns the index of the current or else the next request among all of the connection. Any thread may call it. */
-    long getRequestIndex() {
-        return arrivalRequestIndex + responseCount.get();
     }
 
     /** Returns whether the session is between {@link #importCopy} and {@link #promoteCopy}. Any thread may call it. */

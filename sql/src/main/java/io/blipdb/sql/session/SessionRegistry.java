@@ -173,7 +173,7 @@ final class SessionRegistry {
         return target.getMigration().isResuming() && (request.queryOnly() || !isPermitted(request, target));
     }
 
-    private static boolean isPermitted(KillRequest request, Session target) {
+    static boolean isPermitted(KillRequest request, Session target) {
         return request.hasSuper() || target.getUserName().equals(request.userName());
     }
 

@@ -438,6 +438,33 @@ class SessionMoveFaultTest {
     }
 
     @Test
+    void killQueryDoesNotInterruptTheNextStatementAfterTheFirstNodeFailsToAnswer() {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        int nodeId = findClientNodeId();
+        SimulatedClient operator = openClientOnAnotherNode(nodeId);
+        router.executeRequest(operator, "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> sleep =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "SELECT SLEEP(200)");
+        cluster.runFor(Duration.ofMillis(100));
+
+        var _ = new NetworkFaults(cluster.getNodes()).cutLinks((senderId, _) -> senderId == nodeId);
+        CompletableFuture<Response> kill =
+                ScriptedRouter.sendCommand(operator, SimulatedClient.COM_QUERY, "KILL QUERY " + id);
+        runUntilAnswered(sleep);
+        assertThat(sleep).isDone();
+        cluster.getNodes().getNode(nodeId).kill();
+        CompletableFuture<Response> nextUpdate =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "UPDATE job SET status = 2");
+        runUntilAnswered(kill);
+        assertThat(kill).isCompletedWithValueMatching(response -> response.errorNumber() == 0);
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(nextUpdate).errorNumber())
+                .as("the next update")
+                .isZero();
+    }
+
+    @Test
     void killQueryReturnsWhileTheNextStatementOfItsTargetWaits() {
         String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
         SimulatedClient operator = openClientOnAnotherNode(findClientNodeId());
