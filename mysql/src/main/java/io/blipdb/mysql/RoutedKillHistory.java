@@ -22,7 +22,8 @@ final class RoutedKillHistory {
     static List<Long> decodeRequestIds(ResumedSession resumed) {
         for (StateEntry entry : resumed.resumption().state()) {
             if (entry.key() == KEY) {
-                LongBuffer source = ByteBuffer.wrap(SettingsSigner.removeSignature(entry.value())).asLongBuffer();
+                LongBuffer source = ByteBuffer.wrap(SettingsSigner.removeSignature(entry.value()))
+                        .asLongBuffer();
                 long[] requestIds = new long[source.remaining()];
                 source.get(requestIds);
                 return Longs.asList(requestIds);

@@ -198,7 +198,8 @@ final class SessionExporter {
     private List<StateEntry> addKillHistory(List<StateEntry> changes, List<Long> requestIds) {
         return requestIds.equals(sentKillRequestIds)
                 ? changes
-                : addChange(changes, RoutedKillHistory.KEY, signer.sign(RoutedKillHistory.encodeRequestIds(requestIds)));
+                : addChange(
+                        changes, RoutedKillHistory.KEY, signer.sign(RoutedKillHistory.encodeRequestIds(requestIds)));
     }
 
     /** Most responses have no changes, and share the immutable empty list. */

@@ -11,11 +11,7 @@ import java.util.List;
  * @param moveCount increases with each resumption, so that the latest one owns the session's locks
  */
 public record Resumption(
-        boolean isProbe,
-        int moveCount,
-        List<StateEntry> state,
-        byte[] status,
-        List<RecordedRequest> record) {
+        boolean isProbe, int moveCount, List<StateEntry> state, byte[] status, List<RecordedRequest> record) {
     /** The packet of a request in the open transaction, and the {@link Progress#additions} of its response. */
     public record RecordedRequest(byte[] packet, byte[] additions) {
         static RecordedRequest readFrom(ByteBuf source) {

@@ -41,7 +41,11 @@ final class PeerSessions implements AutoCloseable {
      * A KILL, the answer to one, or else the ids from the receiver's range that are open on the sender. An answer without
      * an {@code outcome} withdraws the sender's earlier one. Release 0.2.0 ignores it.
      */
-    record Message(long requestId, @Nullable KillRequest request, @Nullable KillOutcome outcome, List<Long> openIds) {}
+    record Message(
+            long requestId,
+            @Nullable KillRequest request,
+            @Nullable KillOutcome outcome,
+            List<Long> openIds) {}
 
     /** {@code silentNodeIds} may contain {@link #LOCAL_ID}, and {@code localOutcomes} is this node's cache for the KILL. */
     private record PendingKill(
@@ -159,8 +163,11 @@ final class PeerSessions implements AutoCloseable {
      * @param answerHandler receives null while the outcome is pending
      */
     private void answerRequest(
-            Message message, ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> outcomes, Consumer<@Nullable KillOutcome> answerHandler) {
-        CompletableFuture<Optional<KillOutcome>> answer = outcomes.computeIfAbsent(message.requestId(), _ -> tryKillLocalSession(message));
+            Message message,
+            ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> outcomes,
+            Consumer<@Nullable KillOutcome> answerHandler) {
+        CompletableFuture<Optional<KillOutcome>> answer =
+                outcomes.computeIfAbsent(message.requestId(), _ -> tryKillLocalSession(message));
         if (!answer.isDone()) {
             answerHandler.accept(null);
         }
@@ -236,7 +243,10 @@ final class PeerSessions implements AutoCloseable {
         KillRequest request = message.request();
         PendingKill kill = pendingKills.get(message.requestId());
         if (request != null) {
-            answerRequest(message, outcomesByRequestId.asMap(), outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
+            answerRequest(
+                    message,
+                    outcomesByRequestId.asMap(),
+                    outcome -> sendMessage(senderId, new Message(message.requestId(), null, outcome, List.of())));
         } else if (kill != null) {
             recordAnswer(kill, senderId, message.outcome());
         }

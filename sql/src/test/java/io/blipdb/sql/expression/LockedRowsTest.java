@@ -23,6 +23,8 @@ class LockedRowsTest {
     }
 
     private static boolean isEligibleInMove(List<StatementInputs.Input> originalInputs) {
-        return new StatementInputs(originalInputs, MAX_SIZE_BYTES).getLockedRows(true).isEligible(KEY);
+        return new StatementInputs(originalInputs, MAX_SIZE_BYTES)
+                .getLockedRows(true)
+                .isEligible(KEY);
     }
 }

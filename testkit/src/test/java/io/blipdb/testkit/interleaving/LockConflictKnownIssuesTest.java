@@ -111,6 +111,16 @@ class LockConflictKnownIssuesTest {
                 .isEqualTo(1317);
     }
 
+    @Test
+    @ExpectedFailure(issue = "read_committed_lock_fails_for_new_row", message = "the errors.*1213")
+    void readCommittedLocksARowThatWasAbsentAtAnEarlierRead() {
+        String query = "SELECT id FROM event WHERE id = 15 FOR UPDATE SKIP LOCKED";
+        cluster.executeScript(first, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + query);
+        cluster.executeStatement(second, "INSERT INTO event VALUES (15, 0)");
+
+        assertNoErrors(List.of(startStatement(first, query)));
+    }
+
     /** Returns once {@code sql} has ended or waits for a lock. */
     private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
         CompletableFuture<Response> response = connection.submitStatement(sql);

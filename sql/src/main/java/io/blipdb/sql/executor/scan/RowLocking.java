@@ -33,7 +33,8 @@ public record RowLocking(RowSource input, List<RowAccess> tables) implements Row
         return false;
     }
 
-    private static boolean tryLockRow(byte[] key, RowAccess table, @Nullable LockedRows statementRows, StatementContext context) {
+    private static boolean tryLockRow(
+            byte[] key, RowAccess table, @Nullable LockedRows statementRows, StatementContext context) {
         LockedRows lockedRows = table.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? statementRows : null;
         boolean isLocked = (lockedRows == null || lockedRows.isEligible(key))
                 && context.getTransaction().lockRow(key, table.lockMode(), table.waitPolicy());

@@ -1,0 +1,11 @@
+# An interrupted SLEEP fails a replay
+
+**Found by** an independent test of the router.
+
+**Symptom.** `KILL QUERY` ends a `SELECT SLEEP(2)` in a routed transaction that has written. After a pause of its node for 0.8 s, `COMMIT` gets 1213. Without the `KILL` it succeeds.
+
+**Cause.** The interrupted function returns 1, as in MySQL. In a replay, `SessionView.sleep` always reports a complete wait, so the response differs.
+
+**Not fixed.** No fix has been tried. From cluster version 4, the result could be one of the `StatementInputs`.
+
+**Test.** `RouterKnownIssuesTest.transactionMovesAfterAnInterruptedSleep`.
