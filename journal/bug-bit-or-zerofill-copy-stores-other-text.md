@@ -1,6 +1,6 @@
 # A BIT or ZEROFILL column is copied to text differently
 
-**Found by** an independent test of clients. Fixed except for `TEXT` and `BLOB` columns.
+**Found by** an independent test of clients. Fixed except for `TEXT`, `BLOB` and [generated](bug-upgrade-changes-generated-text.md) columns.
 
 **Symptom.** `UPDATE` and `INSERT ... SELECT` store the value 1 in a VARCHAR as the byte 0x01 or as `0001`. MySQL 8.4 stores `1`. `ALTER TABLE ... MODIFY` agrees with MySQL for both types.
 

@@ -13,6 +13,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -176,10 +177,11 @@ final class TableStatements {
 
     /** A table lock covers a name, so the new name is locked before the rename commits. */
     static void lockNewName(TableName oldName, TableName newName, DefinitionContext context) {
-        context.session()
-                .lockNewName(
-                        context.names().resolveTable(oldName),
-                        () -> context.authorizeTable(newName, Privilege.CREATE, Privilege.INSERT));
+        context.session().lockNewName(context.names().resolveTable(oldName), () -> {
+            // The lock of an invalid name can be that of another table, or of all tables.
+            Identifiers.checkName(newName.name(), ErrorCode.WRONG_TABLE_NAME);
+            return context.authorizeTable(newName, Privilege.CREATE, Privilege.INSERT);
+        });
     }
 
     private static void renameObject(CatalogEditor editor, QualifiedName oldName, QualifiedName newName) {

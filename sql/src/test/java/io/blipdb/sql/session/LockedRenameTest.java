@@ -48,4 +48,12 @@ class LockedRenameTest {
 
         assertThat(other.getErrorNumber("INSERT INTO price VALUES (1)")).isZero();
     }
+
+    @Test
+    void renameToAnEmptyNameDoesNotLockAllTables() {
+        int errorNumber = holder.getErrorNumber("RENAME TABLE draft TO ``.``");
+
+        assertThat(other.getErrorNumber("SELECT * FROM price")).isZero();
+        assertThat(errorNumber).isEqualTo(1103);
+    }
 }

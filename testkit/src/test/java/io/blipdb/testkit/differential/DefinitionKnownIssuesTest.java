@@ -8,6 +8,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which a stored definition has another meaning than in a real MySQL 8.4. */
 @Timeout(300)
@@ -31,5 +33,67 @@ class DefinitionKnownIssuesTest {
                 CREATE VIEW sold AS SELECT seat_id FROM seat WHERE seat_id IN (SELECT seat_id FROM sale);
                 ALTER TABLE sale RENAME COLUMN seat_id TO seat_number;
                 SELECT COUNT(*) FROM sold""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL"})
+    @ExpectedFailure(issue = "generated_text_keeps_display_format", message = "MySQL: \\[65], BlipDB: \\[(A|0065)]")
+    void generatedTextHasTheDigitsOfItsNumber(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code %s, label VARCHAR(9) AS (code));
+                INSERT INTO seat (code) VALUES (65);
+                SELECT label FROM seat""".formatted(type));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT NOW(9)", "SELECT DATE'x'", "SELECT CAST(1 AS CHAR(99999999999))", "(price DECIMAL(70))"})
+    @ExpectedFailure(
+            issue = "invalid_ddl_commits_unlike_mysql",
+            message = "MySQL: (error \\d+) \\[[01]], BlipDB: \\1 \\[[01]]")
+    void invalidDefinitionCommitsImplicitlyAsInMySql(String definition) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            String error = session.executeScript(
+                    "CREATE TABLE seat (id INT); BEGIN; INSERT INTO seat VALUES (1); CREATE TABLE report "
+                            + definition);
+            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
+        });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "ddl_ignores_lock_wait_timeout", message = "MySQL: error 1205, BlipDB: 0 affected")
+    void dropOfATableWithALockedRowTimesOut() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("CREATE TABLE seat (id INT PRIMARY KEY) SELECT 1 AS id; SET lock_wait_timeout = 1");
+            // The server ends the idle holder after wait_timeout, which releases its lock.
+            connector.openSession().executeScript("BEGIN; SELECT * FROM seat FOR UPDATE; SET wait_timeout = 15");
+            return session.executeScript("DROP TABLE seat");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME TABLE draft TO staged, staged TO seat",
+                "ALTER TABLE draft DROP missing, RENAME TO staged"
+            })
+    @ExpectedFailure(issue = "table_locks_outlast_rename_or_error", message = "MySQL: 0 affected, BlipDB: error 1205")
+    void renameLeavesNoLockOnAnUnusedName(String rename) throws Exception {
+        compareAfterLockedStatement(rename, "CREATE TABLE staged (id INT)");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "table_locks_outlast_rename_or_error", message = "MySQL: \\[], BlipDB: error 1205")
+    void failedLockTablesReleasesTheEarlierLocks() throws Exception {
+        compareAfterLockedStatement("LOCK TABLES missing READ", "SELECT * FROM draft");
+    }
+
+    private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            connector.openSession().executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; " + holderSql);
+            return connector.openSession().executeScript("SET lock_wait_timeout = 1; " + otherSql);
+        });
     }
 }

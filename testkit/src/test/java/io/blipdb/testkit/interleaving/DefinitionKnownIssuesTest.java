@@ -3,7 +3,9 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -37,11 +39,7 @@ class DefinitionKnownIssuesTest {
     void schemaChangeDoesNotOutlastTheNamedLockOfItsSession() {
         cluster.stopSchemaChangeRecovery();
         String pendingChanges = "SELECT table_name FROM performance_schema.blipdb_schema_changes";
-        // Each batch takes virtual time, so the change is still pending when its node is cut off.
-        cluster.executeStatement(holder, "ALTER TABLE shop.seat ADD picture MEDIUMBLOB");
-        for (int id = 2; id <= 20; id++) {
-            cluster.executeStatement(holder, "INSERT INTO shop.seat VALUES (" + id + ", 100, REPEAT('x', 600000))");
-        }
+        insertLargeRows();
         cluster.executeStatement(holder, "DO GET_LOCK('migration', 0)");
         CompletableFuture<Response> _ = holder.submitStatement(TABLE_COPY);
         waitForRow(other, pendingChanges);
@@ -55,11 +53,53 @@ class DefinitionKnownIssuesTest {
         assertThat(isFree && isPending).as("the lock is free during the change").isFalse();
     }
 
+    @Test
+    @ExpectedFailure(issue = "killed_alter_is_published", message = "the error of the killed statement.*but was: 0")
+    void killCancelsAChangeThatWaitsForOtherDdl() {
+        SimulatedConnection client = cluster.openConnection(0);
+        SimulatedConnection dropper = cluster.openConnection(0);
+        String connectionId = queryValues(client, "SELECT CONNECTION_ID()").getFirst();
+        insertLargeRows();
+        cluster.executeScript(holder, """
+                CREATE TABLE shop.draft (id INT PRIMARY KEY) SELECT 1 AS id;
+                BEGIN;
+                SELECT * FROM shop.draft FOR UPDATE""");
+        CompletableFuture<Response> change = client.submitStatement(TABLE_COPY);
+        waitForRow(other, "SELECT 1 FROM performance_schema.blipdb_schema_changes");
+        var _ = dropper.submitStatement("DROP TABLE shop.draft");
+        // The waiters are the DROP, the session's publication and that of SchemaChangeRecovery.
+        waitForLockWaiters(3);
+
+        cluster.executeScript(holder, "KILL QUERY " + connectionId + "; COMMIT");
+
+        assertThat(cluster.awaitResult(change).errorNumber())
+                .as("the error of the killed statement")
+                .isEqualTo(1317);
+    }
+
+    /** Each batch takes virtual time, so a copy of these rows stays pending during the next steps of a test. */
+    private void insertLargeRows() {
+        cluster.executeStatement(holder, "ALTER TABLE shop.seat ADD picture MEDIUMBLOB");
+        for (int id = 2; id <= 20; id++) {
+            cluster.executeStatement(holder, "INSERT INTO shop.seat VALUES (" + id + ", 100, REPEAT('x', 600000))");
+        }
+    }
+
     private void waitForRow(SimulatedConnection connection, String sql) {
         checkState(cluster.waitUntil(() -> !queryValues(connection, sql).isEmpty()), "No row from %s", sql);
     }
 
     private List<String> queryValues(SimulatedConnection connection, String sql) {
         return cluster.executeStatement(connection, sql).listKeys();
+    }
+
+    /** Polls in real time, which SchemaChangeRecovery uses, so that no lock wait times out in virtual time. */
+    private void waitForLockWaiters(int waiterCount) {
+        checkState(cluster.waitUntil(() -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+            return queryValues(holder, "SELECT 1 FROM performance_schema.data_lock_waits")
+                            .size()
+                    >= waiterCount;
+        }));
     }
 }

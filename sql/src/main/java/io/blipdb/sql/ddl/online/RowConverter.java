@@ -247,7 +247,7 @@ public final class RowConverter {
     }
 
     private @Nullable Object assignValue(Column column, @Nullable Object value, SqlType type) {
-        return new ColumnAssigner(column.name(), column.type()).assign(value, type, 1, context);
+        return new ColumnAssigner(column.name(), column.type(), column.isGenerated()).assign(value, type, 1, context);
     }
 
     private ColumnMapping createMapping(int position, ColumnChanges changes) {

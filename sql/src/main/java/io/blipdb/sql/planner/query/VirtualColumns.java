@@ -50,7 +50,7 @@ final class VirtualColumns {
                 column.table(), table.getPrimaryIndex().getColumnPositions().getFirst());
         keyColumn.markRead();
         Expression key = keyColumn.toValue();
-        ColumnAssigner assigner = new ColumnAssigner(definition.name(), definition.type());
+        ColumnAssigner assigner = new ColumnAssigner(definition.name(), definition.type(), definition.isGenerated());
         return Derivation.of(definition.type())
                 .withNullable(column.toValue().nullable())
                 .withCoercibility(Coercibility.IMPLICIT)

@@ -8,8 +8,16 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import org.jspecify.annotations.Nullable;
 
-/** Converts values for storage in one column. Immutable. NULL passes through: NOT NULL is the caller's check. */
-public record ColumnAssigner(String columnName, SqlType type) {
+/**
+ * Converts values for storage in one column. Immutable. NULL passes through: NOT NULL is the caller's check.
+ *
+ * @param isGenerated keeps the display format of BIT and ZEROFILL values, which earlier releases have stored and indexed
+ */
+public record ColumnAssigner(String columnName, SqlType type, boolean isGenerated) {
+    public ColumnAssigner(String columnName, SqlType type) {
+        this(columnName, type, false);
+    }
+
     /** Returns the canonical stored value; {@code rowNumber} starts at 1 and appears in errors and warnings. */
     public @Nullable Object assign(@Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
         if (value == null) {
@@ -20,14 +28,14 @@ public record ColumnAssigner(String columnName, SqlType type) {
                 && NumericRange.containsInteger(type, number, source.unsigned())) {
             return value;
         }
-        boolean isShortString = switch (type.kind()) {
-            case CHAR, VARCHAR, BINARY, VARBINARY -> true;
+        boolean takesDigits = switch (type.kind()) {
+            case CHAR, VARCHAR, BINARY, VARBINARY -> !isGenerated;
             default -> false;
         };
-        if (isShortString && source.zerofillWidth() != null && source.kind() != TypeKind.YEAR && !source.isUnpadded()) {
+        if (takesDigits && source.zerofillWidth() != null && source.kind() != TypeKind.YEAR && !source.isUnpadded()) {
             return assign(value, source.withZerofillWidth(null), rowNumber, context);
         }
-        if (source.kind() == TypeKind.BIT && (type.isTemporal() || isShortString)) {
+        if (source.kind() == TypeKind.BIT && (type.isTemporal() || takesDigits)) {
             // Functions read a BIT value as text, but a column takes its number.
             return assign(value, SqlType.BIGINT_UNSIGNED, rowNumber, context);
         }

@@ -32,7 +32,7 @@ public final class ColumnWriter {
         this.column = table.getColumns().get(position);
         this.position = position;
         this.tableName = table.getName();
-        this.assigner = new ColumnAssigner(column.name(), column.type());
+        this.assigner = new ColumnAssigner(column.name(), column.type(), column.isGenerated());
         this.constantDefault = isRequired() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault();
         this.sourceExpression = bindOptionalText(column.source().expression(), table);
         this.onUpdateExpression = bindOptionalText(column.onUpdateExpression(), table);

@@ -1,0 +1,14 @@
+# An upgrade changed generated text
+
+**Found by** an independent test of DDL. No release has it.
+
+**Symptom.** Release 0.2.0 stored `0065` in a unique `VARCHAR AS (code)` over a `ZEROFILL` column. After the upgrade, a second row with that code was accepted, and an
+update of another column removed the zeros. `BIT` columns and virtual columns did the same.
+
+**Cause.** [The fix of copied numbers](bug-bit-or-zerofill-copy-stores-other-text.md) also changed the result of existing definitions.
+
+**Fix.** That fix is undone for generated columns. No format changes.
+
+**Still open.** `generated_text_keeps_display_format`: MySQL stores `65`. Changing that needs a version in each column's definition.
+
+**Tests.** `GeneratedTextTest` and `DefinitionKnownIssuesTest.generatedTextHasTheDigitsOfItsNumber`.
