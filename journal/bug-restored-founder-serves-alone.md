@@ -18,3 +18,4 @@ that machine is undone by the restore. The same holds for all members of any ear
 | Wait longer than 2 s | The others may be down for any time, and each reboot of a single node would pay for it. |
 
 **What protects.** The witness, unless the machine rebooted; a `blipdb.toml` that lists a later member; any later member that is running and can connect. A founder that has served alone stops when it hears of a commit that it lacks.
+For several founders, see [their own bug](bug-restored-founders-split-cluster.md).

@@ -106,6 +106,16 @@ public record Membership(
                 && listAllMembers().stream().anyMatch(member -> member.id() > memberId);
     }
 
+    /** Returns whether {@link #isFormerMember} may be false for a member that was removed. */
+    public boolean mayHaveUnrecordedRemovals() {
+        return clusterVersion < VersionRange.VERSION_4 && configurationVersion > 0;
+    }
+
+    /** Returns whether {@link #listAllMembers} contains {@code memberId}. */
+    public boolean isListed(int memberId) {
+        return isConfigured(memberId) || removedMembers.stream().anyMatch(member -> member.id() == memberId);
+    }
+
     /** Returns the member's session, whose ids are {@link Session#NONE} if it is outside the view. */
     public Session getSession(int memberId) {
         for (Session session : sessions) {

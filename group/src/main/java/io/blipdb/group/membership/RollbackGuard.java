@@ -4,6 +4,7 @@ import io.blipdb.group.DivergenceException;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Voter;
@@ -92,8 +93,44 @@ public final class RollbackGuard {
         }
     }
 
-    /** A sole voter takes part in every commit, so a commit that it lacks proves that it has resumed from an old disk. */
     public void onStatus(Peer sender) {
+        checkSoleVoter(sender);
+        checkLaterMember(sender);
+    }
+
+    /**
+     * If the log has never had {@code sender} and their commits conflict, this member resumed from before the cluster
+     * grew. It sends no heartbeats to such a peer, so no {@link Message.RollbackReport} would tell it.
+     */
+    private void checkLaterMember(Peer sender) {
+        Membership membership = replica.getMembership();
+        LogPosition committed = sender.getStatus().committed();
+        if (!membership.isListed(sender.getId())
+                && !membership.isFormerMember(sender.getId())
+                && !membership.mayHaveUnrecordedRemovals()
+                && conflictsWithLocalCommits(committed)) {
+            throw new DivergenceException(("%s has committed seqno %d in another history: this member's disk was"
+                            + " rolled back to before the cluster grew, and it has committed other entries since")
+                    .formatted(context.peers().getName(sender.getId()), committed.seqno()));
+        }
+    }
+
+    /** Returns whether no log can contain both {@code position} and the local commit position. */
+    private boolean conflictsWithLocalCommits(LogPosition position) {
+        LogPosition committed = replica.getCommitted();
+        boolean isInCommittedLog =
+                position.seqno() >= replica.getLog().getFirstSeqno() && position.seqno() <= committed.seqno();
+        return (isInCommittedLog && !replica.containsPosition(position))
+                || committed.contradicts(position)
+                || position.contradicts(committed)
+                || !replica.getMembership()
+                        .evidence()
+                        .findContradiction(position)
+                        .equals(LogPosition.ZERO);
+    }
+
+    /** A sole voter takes part in every commit, so a commit that it lacks proves that it has resumed from an old disk. */
+    private void checkSoleVoter(Peer sender) {
         LogPosition committed = sender.getStatus().committed();
         if (replica.getRole() == Role.SEQUENCER
                 && committed.seqno() >= replica.getLog().getFirstSeqno()

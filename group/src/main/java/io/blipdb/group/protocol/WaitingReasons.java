@@ -1,6 +1,5 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -58,11 +57,8 @@ final class WaitingReasons {
 
     private String describeMissingQuorum() {
         Membership membership = context.replica().getMembership();
-        String unlogged = listNames(peer -> !isPresent(peer)
-                && membership.listAllMembers().stream().noneMatch(member -> member.id() == peer.getId()));
-        boolean mayBeRemoved = !unlogged.isEmpty()
-                && membership.clusterVersion() < VersionRange.VERSION_4
-                && membership.configurationVersion() > 0;
+        String unlogged = listNames(peer -> !isPresent(peer) && !membership.isListed(peer.getId()));
+        boolean mayBeRemoved = !unlogged.isEmpty() && membership.mayHaveUnrecordedRemovals();
         return describeAbsentMembers()
                 + (mayBeRemoved
                         ? "; if %s was removed, delete its table from blipdb.toml and restart".formatted(unlogged)

@@ -159,7 +159,28 @@ public final class Peers {
 
     /** Returns whether the members that satisfy {@code condition} can elect a sequencer. */
     public boolean canElect(Predicate<Peer> condition) {
-        return isQuorum(condition) || isUnanimous(condition);
+        return (isQuorum(condition) && !mayPredateGrowth(condition)) || isUnanimous(condition);
+    }
+
+    /**
+     * Returns whether a member without a vote in the local log may have got one without the knowledge of the confirmed
+     * voters that satisfy {@code condition}. All unconfirmed voters may be a rolled-back minority of the grown cluster.
+     */
+    private boolean mayPredateGrowth(Predicate<Peer> condition) {
+        return replica.getMembership().voterSets().stream()
+                        .anyMatch(set -> set.isQuorum(voter -> !(satisfies(voter, condition) && isConfirmed(voter))))
+                && remotes.stream()
+                        .filter(peer -> isNewcomer(peer.getId()))
+                        .anyMatch(peer ->
+                                !peer.isHeard() || peer.getStatus().last().isAfter(replica.getLast()));
+    }
+
+    /** Returns whether the log or the configuration file lists {@code memberId}, and it has never had a vote. */
+    private boolean isNewcomer(int memberId) {
+        Membership membership = replica.getMembership();
+        return membersById.containsKey(memberId)
+                && membership.voterSets().stream().allMatch(set -> set.findVoter(memberId) == null)
+                && (membership.isConfigured(memberId) || !membership.mayHaveUnrecordedRemovals());
     }
 
     public boolean mayFoundCluster() {
