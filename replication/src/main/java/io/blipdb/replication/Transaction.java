@@ -301,6 +301,9 @@ public interface Transaction extends AutoCloseable {
     /** Makes SKIP_LOCKED skip every row whose lock the transaction does not hold yet, as the replay of a move needs. */
     void setSkipsUnheldRows(boolean skipsUnheldRows);
 
+    /** Keeps {@link LockMode#CERTIFIED_AFTER_INSERTS} from waiting for uncommitted inserts, as every replay needs. */
+    void setIgnoresOpenInserts(boolean ignoresOpenInserts);
+
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
     boolean holdsLocks();
 

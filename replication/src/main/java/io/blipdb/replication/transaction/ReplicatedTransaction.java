@@ -484,7 +484,7 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void rollbackTo(Savepoint savepoint) {
         if (!ended && data != null) {
-            data.getTable().rollbackTo(savepoint.writeCount());
+            data.rollbackTo(savepoint.writeCount());
         }
     }
 
@@ -599,6 +599,11 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void setSkipsUnheldRows(boolean skipsUnheldRows) {
         settings.setSkipsUnheldRows(skipsUnheldRows);
+    }
+
+    @Override
+    public void setIgnoresOpenInserts(boolean ignoresOpenInserts) {
+        settings.setIgnoresOpenInserts(ignoresOpenInserts);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.LockSets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The accesses of the current statement that need a lock and do not have it yet. The next statement reuses it. */
@@ -101,6 +102,15 @@ final class StatementClaims {
         List<Access> reads = isImmediate ? immediateGapReads : gapReads;
         if (reads.size() < LockSets.MAX_LOCK_COUNT) {
             reads.add(read);
+        }
+    }
+
+    /** Removes the latest insert locks, up to the first that does not match {@code isUndone}. */
+    void removeLastInserts(Predicate<Access> isUndone) {
+        for (List<Access> inserts : List.of(insertedKeys, insertedEntries)) {
+            while (!inserts.isEmpty() && isUndone.test(inserts.getLast())) {
+                inserts.removeLast();
+            }
         }
     }
 

@@ -212,6 +212,15 @@ final class TransactionData implements TransactionLocks.Statement {
         statementStartWriteCount = getWriteCount();
     }
 
+    /** Undoes the writes after the first {@code writeCount}. No reader has to wait for the inserts among them. */
+    void rollbackTo(int writeCount) {
+        getTable().rollbackTo(writeCount);
+        locks.getClaims().removeLastInserts(lock -> {
+            Write write = getTable().findWrite(getTable().getEntry(lock.key()));
+            return write == null || write.value() == null;
+        });
+    }
+
     void discardStatement() {
         snapshot.closeCursors();
         locks.discardClaims();

@@ -168,8 +168,8 @@ final class TransactionLocks {
 
     /** Claims a locking read's absent {@code key}, or its range up to {@code end}, which gets no lock. */
     void claimGapRead(byte[] key, byte @Nullable [] end, LockWaitPolicy policy) {
-        // The replay of a move must not wait for an insert that followed the original read.
-        if (policy != LockWaitPolicy.SKIP_LOCKED && !settings.skipsUnheldRows()) {
+        // A replay must not wait for an insert that followed the original read.
+        if (policy != LockWaitPolicy.SKIP_LOCKED && !settings.ignoresOpenInserts()) {
             var read = new Access(AccessKind.READ, key, end, ColumnMask.EXISTENCE);
             claims.addGapRead(read, policy == LockWaitPolicy.NOWAIT);
             settings.listFormerAccesses(read)
@@ -516,11 +516,12 @@ final class TransactionLocks {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
             }
-            List<Access> writeLocks = excludesReaders() ? listLockedWrites() : List.of();
+            List<Access> requestedReads = locksPlainReads() ? concat(reads, listPlainReads()) : reads;
+            List<Access> writeLocks = excludesReaders() ? listLockedWrites(requestedReads) : List.of();
             boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters(writeLocks))
                     && !exceedsLockTable(writeLocks);
             if (locksPlainReads()) {
-                reads = concat(reads, listPlainReads());
+                reads = requestedReads;
             } else if (!excludes) {
                 return lockRemainingClaims();
             }
@@ -564,9 +565,9 @@ final class TransactionLocks {
 
         /**
          * With its index entries, a write excludes a locking read by those indexes, and the DELETE of its parent. A large
-         * write locks as many of its inserts as fit in the request, if the table has room for them.
+         * write locks as many of its inserts as fit in a request beside {@code requestedReads}, if the table has room.
          */
-        private List<Access> listLockedWrites() {
+        private List<Access> listLockedWrites(List<Access> requestedReads) {
             List<Access> inserts = concat(claims.insertedKeys, claims.insertedEntries);
             int keyCount = Math.max(claims.writtenKeys.size(), claims.insertedKeys.size());
             if (keyCount + claims.indexEntries.size() <= InsertLocks.MAX_GUARANTEED_COUNT) {
@@ -576,11 +577,11 @@ final class TransactionLocks {
                     ? InsertLocks.mergeLocks(claims.writtenKeys, claims.insertedKeys)
                     : List.of();
             List<Access> locks = InsertLocks.mergeLocks(keyLocks, inserts);
-            List<Access> request = concat(reads, locks);
+            List<Access> request = concat(requestedReads, locks);
             int fittingCount = LockSets.countFittingLocks(request);
-            return fittingCount > reads.size() + keyLocks.size()
+            return fittingCount > requestedReads.size() + keyLocks.size()
                             && manager.hasRoomForOptionalLocks(owner, request.subList(0, fittingCount))
-                    ? request.subList(reads.size(), fittingCount)
+                    ? request.subList(requestedReads.size(), fittingCount)
                     : keyLocks;
         }
 

@@ -22,6 +22,7 @@ final class TransactionSettings {
     private @Nullable LockOwner lockOwner;
     private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
     private boolean skipsUnheldRows;
+    private boolean ignoresOpenInserts;
     private Map<Integer, List<Integer>> formerKeyspaceIds = Map.of();
     private StatementKind statementKind = StatementKind.QUERY;
 
@@ -89,6 +90,14 @@ final class TransactionSettings {
 
     void setSkipsUnheldRows(boolean skipsUnheldRows) {
         this.skipsUnheldRows = skipsUnheldRows;
+    }
+
+    boolean ignoresOpenInserts() {
+        return ignoresOpenInserts;
+    }
+
+    void setIgnoresOpenInserts(boolean ignoresOpenInserts) {
+        this.ignoresOpenInserts = ignoresOpenInserts;
     }
 
     StatementKind getStatementKind() {

@@ -337,6 +337,7 @@ final class StatementExecution {
             transaction
                     .getTransaction()
                     .setSkipsUnheldRows(session.getMigration().isReplaying());
+            transaction.getTransaction().setIgnoresOpenInserts(request.findReplay() != null);
         } else if (!isCatalogCurrent && plan.readsCatalogWithoutSnapshot()) {
             refreshCatalog();
         }

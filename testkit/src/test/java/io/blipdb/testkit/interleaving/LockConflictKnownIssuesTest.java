@@ -121,6 +121,47 @@ class LockConflictKnownIssuesTest {
         assertNoErrors(List.of(startStatement(first, query)));
     }
 
+    @Test
+    @ExpectedFailure(issue = "second_replay_waits_for_open_insert", message = "the errors.*1213")
+    void secondReplayCommitsBesideAnUnrelatedInsert() {
+        cluster.executeScript(first, """
+                SET innodb_lock_wait_timeout = 1, transaction_isolation = 'READ-COMMITTED';
+                BEGIN;
+                DELETE FROM event WHERE price = 5""");
+        cluster.executeStatement(second, "INSERT INTO event VALUES (11, 0)");
+        // This statement causes the first replay, and COMMIT the second.
+        cluster.executeStatement(first, "UPDATE event SET price = 1 WHERE id = 11");
+        cluster.executeScript(second, "INSERT INTO event VALUES (12, 0); BEGIN; INSERT INTO event VALUES (13, 0)");
+
+        assertNoErrors(List.of(startStatement(first, "COMMIT")));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "savepoint_rollback_keeps_insert_locks", message = "the errors.*1205")
+    void parentIsDeletedAfterTheRollbackOfItsChildToASavepoint() {
+        cluster.executeScript(first, "BEGIN; SAVEPOINT s; INSERT INTO ticket VALUES (2, 20, 0); ROLLBACK TO s");
+        cluster.executeStatement(second, "SET innodb_lock_wait_timeout = 1");
+
+        assertNoErrors(List.of(startStatement(second, "DELETE FROM event WHERE id = 20")));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "dropped_table_keeps_related_locks", message = "the errors.*1205")
+    void dropOfTheOnlyLockedTableUnlocksItsParent() {
+        cluster.executeScript(first, "LOCK TABLES ticket WRITE; DROP TABLE ticket");
+        cluster.executeStatement(second, "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1");
+
+        assertNoErrors(List.of(startStatement(second, "UPDATE event SET price = 1")));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "read_locked_child_refuses_parent_write", message = "the errors.*1099")
+    void parentIsUpdatedWhileItsCascadeTargetIsLockedForReading() {
+        cluster.executeStatement(first, "LOCK TABLES event WRITE, ticket READ");
+
+        assertNoErrors(List.of(startStatement(first, "UPDATE event SET price = 1")));
+    }
+
     /** Returns once {@code sql} has ended or waits for a lock. */
     private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
         CompletableFuture<Response> response = connection.submitStatement(sql);

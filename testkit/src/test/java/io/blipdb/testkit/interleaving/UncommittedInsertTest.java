@@ -136,6 +136,53 @@ class UncommittedInsertTest {
         assertError(reader, INSERT, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM seat WHERE buyer = 7 AND price = 5 FOR UPDATE
+            SELECT id FROM seat WHERE buyer = 7 AND price = 5 FOR UPDATE NOWAIT
+            DELETE FROM seat WHERE buyer = 7 AND price = 5
+            """)
+    void replayDoesNotWaitForALaterInsert(String sql) {
+        cluster.executeScript(reader, BEGIN_READ_COMMITTED + "; " + sql + "; UPDATE seat SET price = 1 WHERE id = 1");
+        // The committed insert causes the replay.
+        cluster.executeScript(writer, "INSERT INTO seat VALUES (4, 7, 0); COMMIT; BEGIN; " + INSERT);
+
+        assertError(reader, "COMMIT", 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO account VALUES (3, 1) | 1062
+            INSERT IGNORE INTO account VALUES (3, 1) | 0
+            INSERT INTO account VALUES (3, 1) ON DUPLICATE KEY UPDATE code = 2 | 0
+            """)
+    void readCommittedIgnoresARowThatWasRejectedAsADuplicate(String insert, int expectedError) {
+        cluster.executeScript(writer, """
+                CREATE TABLE account (id INT PRIMARY KEY, code INT UNIQUE);
+                INSERT INTO account VALUES (1, 1);
+                BEGIN""");
+        assertError(writer, insert, expectedError);
+        cluster.executeScript(reader, BEGIN_READ_COMMITTED);
+
+        assertError(reader, "SELECT id FROM account WHERE id = 3 FOR UPDATE NOWAIT", 0);
+    }
+
+    /** The keys and index entries of its 6,400 rows fill a request, which also has to lock the rows that were read. */
+    @Test
+    void largeInsertFromAQueryDoesNotLockTheRangeOfItsKeys() {
+        String numbers = IntStream.range(0, 80).mapToObj(id -> "(" + id + ")").collect(joining(","));
+        cluster.executeScript(writer, """
+                CREATE TABLE number (id INT PRIMARY KEY);
+                CREATE TABLE source (id INT PRIMARY KEY);
+                INSERT INTO number VALUES %s;
+                INSERT INTO source SELECT 80 * high.id + low.id FROM number high, number low;
+                BEGIN;
+                INSERT INTO seat SELECT 10 + 2 * id, id, 0 FROM source""".formatted(numbers));
+
+        assertError(reader, "INSERT INTO seat VALUES (11, 7, 0)", 0);
+        assertError(reader, "INSERT INTO seat VALUES (12, 7, 0)", LOCK_WAIT_TIMEOUT);
+    }
+
     private void assertError(SimulatedConnection connection, String sql, int expectedError) {
         assertThat(cluster.awaitResult(connection.submitStatement(sql)).errorNumber())
                 .as(sql)

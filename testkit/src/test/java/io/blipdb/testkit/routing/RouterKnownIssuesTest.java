@@ -105,6 +105,21 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
+    /** The bug needs no router, only a connection that streams its results. */
+    @Test
+    @ExpectedFailure(issue = "streamed_read_waits_beyond_limit", message = "the error of the read.*but was: 1205")
+    void largeResultIgnoresAnInsertBeyondItsLimit() {
+        router.executeRequest(router.openClient(), "BEGIN; INSERT INTO shop.seat VALUES (3, 100)");
+        SimulatedClient reader = router.openClient();
+        router.executeRequest(
+                reader, "SET innodb_lock_wait_timeout = 1, transaction_isolation = 'READ-COMMITTED'; BEGIN");
+        String read = "SELECT id, REPEAT('x', 3000000) FROM shop.seat ORDER BY id LIMIT 2 FOR UPDATE";
+
+        assertThat(router.tryRequest(reader, read).errorNumber())
+                .as("the error of the read")
+                .isZero();
+    }
+
     /** A transaction that has asked for its node's name cannot be replayed on another node. */
     private SimulatedNode findNode(SimulatedClient client) {
         String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();

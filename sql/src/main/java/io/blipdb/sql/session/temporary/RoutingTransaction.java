@@ -304,6 +304,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void setIgnoresOpenInserts(boolean ignoresOpenInserts) {
+        replicated.setIgnoresOpenInserts(ignoresOpenInserts);
+    }
+
+    @Override
     public void setLockStream(long channelId, int streamId) {
         replicated.setLockStream(channelId, streamId);
     }

@@ -1,0 +1,11 @@
+# A READ lock on a child refuses writes of its parent (open)
+
+**Found by** an independent test of the [insert locks](bug-read-committed-lock-misses-open-insert.md), before their release.
+
+**Symptom.** After `LOCK TABLES parent WRITE, child READ`, an `UPDATE` or `DELETE` of the parent gets 1099 if the foreign key has a cascade. MySQL executes both.
+
+**Cause.** The check for 1099 also covers the tables that a statement reaches only by a cascade.
+
+**Open.** No fix was tried.
+
+**Test.** `LockConflictKnownIssuesTest.parentIsUpdatedWhileItsCascadeTargetIsLockedForReading`.

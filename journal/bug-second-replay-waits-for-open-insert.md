@@ -1,0 +1,12 @@
+# A second replay waits for an uncommitted insert (open)
+
+**Found by** an independent test of the [insert locks](bug-read-committed-lock-misses-open-insert.md), before their release.
+
+**Symptom.** Nine clients each scanned one index range for an absent value, and inserted into that range. 7 of 81 commits got 1213 for a lock cycle; before the insert locks, 5 of 96.
+
+**Cause.** From its second replay on, a transaction locks every range that it has scanned, at any isolation level, while it keeps the locks of its own inserts.
+Inserts of generated keys now [lock their index entries](bug-write-omits-parent-and-index-locks.md), so it waits for those too.
+
+**Open.** No fix was tried. Without the range locks such a transaction can starve.
+
+**Test.** `LockConflictKnownIssuesTest.secondReplayCommitsBesideAnUnrelatedInsert`.
