@@ -67,7 +67,7 @@ final class QueryClauseParser {
             } else if (tokens.accept("FOR")) {
                 boolean exclusive = tokens.expectAny("UPDATE", "SHARE").equals("UPDATE");
                 List<TableName> tables =
-                        tokens.accept("OF") ? tokens.parseList(NameParser::parseTableWildcard) : List.of();
+                        tokens.accept("OF") ? tokens.parseList(_ -> tokens.parseTracked(NameParser::parseTableWildcard)) : List.of();
                 clauses.add(new LockingClause(exclusive, tables, parseWaitOption(tokens)));
             } else {
                 return clauses;

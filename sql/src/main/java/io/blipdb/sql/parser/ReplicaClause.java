@@ -6,8 +6,9 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** Marks the value of an ALGORITHM, LOCK or ENGINE clause, which a replica could reject or execute differently. */
+/** Marks the value of ALGORITHM, LOCK, ENGINE or a storage option, which a replica could reject or execute differently. */
 public final class ReplicaClause {
     private final String replacement;
 
@@ -33,6 +34,13 @@ public final class ReplicaClause {
         String engine = NameParser.parseIdentifierOrString(tokens);
         tokens.recordRange(new ReplicaClause(replacement), start);
         return engine;
+    }
+
+    /** Consumes a value with {@code rule}, and marks it to be logged as {@code replacement}. */
+    static void parseValue(TokenCursor tokens, String replacement, Consumer<TokenCursor> rule) {
+        int start = tokens.peek().start();
+        rule.accept(tokens);
+        tokens.recordRange(new ReplicaClause(replacement), start);
     }
 
     /** Returns the statement {@code sql} with values that any replica supports. */

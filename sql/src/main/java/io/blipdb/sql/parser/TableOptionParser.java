@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses the options of tables and databases. */
 final class TableOptionParser {
     private static final ImmutableSet<String> NUMERIC_TUNING_OPTIONS = Keywords.splitWords(
-            "AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM DELAY_KEY_WRITE KEY_BLOCK_SIZE MAX_ROWS MIN_ROWS PACK_KEYS PAGE_CHECKSUM TRANSACTIONAL STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES SEQUENCE");
+            "AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM DELAY_KEY_WRITE MAX_ROWS MIN_ROWS PACK_KEYS PAGE_CHECKSUM TRANSACTIONAL STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES SEQUENCE");
 
     /** MariaDB's options of InnoDB, whose names and values its dumps quote. */
     private static final ImmutableSet<String> ENGINE_TUNING_OPTIONS =
@@ -111,7 +111,9 @@ final class TableOptionParser {
 
     private boolean acceptTuningOption() {
         if (acceptOption(tokens, "ROW_FORMAT")) {
-            tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT", "PAGE");
+            ReplicaClause.parseValue(tokens, "DEFAULT", _ -> tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT", "PAGE"));
+        } else if (acceptOption(tokens, "KEY_BLOCK_SIZE")) {
+            ReplicaClause.parseValue(tokens, "0", TableOptionParser::skipNumericValue);
         } else if (acceptOption(tokens, "TABLESPACE")) {
             NameParser.parseIdentifier(tokens);
         } else if (acceptOption(tokens, "COMPRESSION")) {
@@ -122,13 +124,17 @@ final class TableOptionParser {
             parseEngineOption();
         } else if (NUMERIC_TUNING_OPTIONS.contains(tokens.peekKeyword())) {
             acceptOption(tokens, tokens.peekKeyword());
-            if (!tokens.accept("DEFAULT")) {
-                LiteralParser.parseLong(tokens);
-            }
+            skipNumericValue(tokens);
         } else {
             return false;
         }
         return true;
+    }
+
+    private static void skipNumericValue(TokenCursor tokens) {
+        if (!tokens.accept("DEFAULT")) {
+            LiteralParser.parseLong(tokens);
+        }
     }
 
     private void parseEngineOption() {

@@ -48,6 +48,8 @@ class DumpComparisonTest {
             strings = {
                 "SELECT HEX('\\r\\n') AS line FROM seat",
                 "SELECT id FROM shop.seat",
+                "SELECT id FROM shop.seat FOR UPDATE OF shop.seat",
+                "SELECT s.id FROM shop.seat`s`",
                 "SELECT shop.seat.* FROM `shop` . `seat` WHERE shop.seat.id > 0",
                 "SELECT shop.seat.id, shop.seat.id + 1 FROM seat ORDER BY shop.seat.id",
                 "SELECT * FROM (SELECT (SELECT MAX(id) FROM shop.seat)) d",
@@ -71,7 +73,7 @@ class DumpComparisonTest {
     }
 
     /** Makes a new database the default one. Like the mysql client, it converts each CR LF of a statement to LF. */
-    private static void copyDefinitions(ClientSession session, String... tableNames) throws SQLException {
+    static void copyDefinitions(ClientSession session, String... tableNames) throws SQLException {
         String source = session.connection().getCatalog();
         session.executeStatement("CREATE DATABASE " + source + "_copy");
         for (String tableName : tableNames) {

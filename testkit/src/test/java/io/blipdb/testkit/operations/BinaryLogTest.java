@@ -125,6 +125,10 @@ class BinaryLogTest {
                 INSERT INTO sale VALUES (1); DELETE FROM sale;
                 CREATE INDEX by_id ON sale (id) ALGORITHM = INPLACE LOCK = NONE;
                 ALTER TABLE sale ENGINE = MyISAM;
+                CREATE TABLE venue (id INT) ENGINE = MyISAM ROW_FORMAT = FIXED;
+                CREATE TABLE hall (id INT) ENGINE = MyISAM KEY_BLOCK_SIZE = 1024;
+                CREATE TABLE artist (name VARCHAR(240) CHARSET utf8mb4 UNIQUE) ENGINE = MyISAM ROW_FORMAT COMPACT;
+                CREATE TABLE receipt (id INT) ROW_FORMAT = COMPRESSED KEY_BLOCK_SIZE = 8;
                 CREATE TABLE refund (id INT) ENGINE = MyISAM
                   PARTITION BY RANGE (id) (PARTITION engine VALUES LESS THAN (9) ENGINE = MyISAM);
                 BEGIN; INSERT INTO seat VALUES (1, 2, 2, DEFAULT, 'a'); INSERT INTO sale VALUES (1); INSERT INTO refund VALUES (1); COMMIT""");
