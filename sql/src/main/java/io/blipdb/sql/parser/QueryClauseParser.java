@@ -66,8 +66,9 @@ final class QueryClauseParser {
                 clauses.add(new LockingClause(false, List.of(), WaitOption.WAIT));
             } else if (tokens.accept("FOR")) {
                 boolean exclusive = tokens.expectAny("UPDATE", "SHARE").equals("UPDATE");
-                List<TableName> tables =
-                        tokens.accept("OF") ? tokens.parseList(_ -> tokens.parseTracked(NameParser::parseTableWildcard)) : List.of();
+                List<TableName> tables = tokens.accept("OF")
+                        ? tokens.parseList(_ -> tokens.parseTracked(NameParser::parseTableWildcard))
+                        : List.of();
                 clauses.add(new LockingClause(exclusive, tables, parseWaitOption(tokens)));
             } else {
                 return clauses;

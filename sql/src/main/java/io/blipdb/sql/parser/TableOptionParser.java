@@ -111,7 +111,10 @@ final class TableOptionParser {
 
     private boolean acceptTuningOption() {
         if (acceptOption(tokens, "ROW_FORMAT")) {
-            ReplicaClause.parseValue(tokens, "DEFAULT", _ -> tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT", "PAGE"));
+            ReplicaClause.parseValue(
+                    tokens,
+                    "DEFAULT",
+                    _ -> tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT", "PAGE"));
         } else if (acceptOption(tokens, "KEY_BLOCK_SIZE")) {
             ReplicaClause.parseValue(tokens, "0", TableOptionParser::skipNumericValue);
         } else if (acceptOption(tokens, "TABLESPACE")) {

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,13 +85,14 @@ class ReplicationKnownIssuesTest {
             strings = {
                 "ALTER TABLE seat MODIFY document JSON PARTITION BY HASH (id) PARTITIONS 2",
                 "ALTER TABLE seat RENAME COLUMN price TO cost",
+                "ALTER TABLE seat ADD note TEXT; ALTER TABLE seat ALTER note SET DEFAULT 'x'",
                 "CREATE TABLE sale (id INT PRIMARY KEY, sold_at DATETIME(6) DEFAULT CURRENT_TIMESTAMP)",
                 "CREATE TABLE draft ENGINE = Aria SELECT id FROM seat; CREATE TABLE sale ENGINE = InnoDB SELECT id FROM draft; ALTER TABLE sale ADD FOREIGN KEY (id) REFERENCES seat (id)"
             })
     @ExpectedFailure(
             issue = "follower_stops_at_mariadb_definitions",
             message =
-                    "the follower's error.*(near ', DROP CONSTRAINT|cannot be dropped or renamed|Invalid default value|engine ignores)")
+                    "the follower's error.*(near ', DROP CONSTRAINT|cannot be dropped or renamed|Invalid default value|can't have a default value|engine ignores)")
     void definitionOfMariaDbIsFollowed(String script) throws Exception {
         try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
             followed.getSource().executeSql("""
@@ -112,6 +115,45 @@ class ReplicationKnownIssuesTest {
             })
     @ExpectedFailure(issue = "replica_stops_at_zone_or_engine", message = "the replica's error.*time zone")
     void replicaAppliesADefinitionThatDoesNotDependOnItsZoneOrEngine(String script) throws Exception {
+        assertReplicaApplies(script);
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "replica_stops_at_accepted_definitions",
+            message = "the replica's error.*Row size too large")
+    void replicaAppliesATableBeyondTheRowSizeOfInnoDb() throws Exception {
+        assertReplicaApplies(IntStream.range(0, 40)
+                .mapToObj(index -> "label" + index + " CHAR(250)")
+                .collect(Collectors.joining(", ", "CREATE TABLE seat (", ") ENGINE = MyISAM CHARSET = latin1")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seat ADD location POINT NOT NULL",
+                "ALTER TABLE seat ADD note TEXT; ALTER TABLE seat ALTER note SET DEFAULT ('x')",
+                "CREATE TABLE sale (id INT) TABLESPACE archive",
+                "CREATE VIEW report AS SELECT COUNT (*) AS total FROM seat"
+            })
+    @ExpectedFailure(
+            issue = "replica_stops_at_accepted_definitions",
+            message = "the replica's error.*(Invalid use of NULL|can't have a default value|Tablespace|SQL syntax)")
+    void replicaAppliesAnAcceptedDefinition(String sql) throws Exception {
+        assertReplicaApplies("CREATE TABLE seat (id INT PRIMARY KEY); INSERT INTO seat VALUES (1); " + sql);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "prepared_ddl_logs_other_sql_mode", message = "the replica's error.*SQL syntax")
+    void replicaAppliesADefinitionThatWasPreparedInAnotherMode() throws Exception {
+        assertReplicaApplies("""
+                SET sql_mode = 'ANSI_QUOTES';
+                PREPARE creation FROM 'CREATE TABLE "seat" (id INT)';
+                SET sql_mode = DEFAULT;
+                EXECUTE creation""");
+    }
+
+    private void assertReplicaApplies(String script) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
                 var replica =
                         new SourceServer(Product.MYSQL, directory.resolve("replica"), "--replica-parallel-workers=0")) {

@@ -1,0 +1,9 @@
+# A column with a database skips a derived table of that name
+
+**Found by** an independent test of the fixes for dumps, transactions and replicas. Still open.
+
+**Symptom.** In a subquery with a derived table named `seat`, `shop.seat.id` reads the outer table. MySQL, and the loaded dump of such a view, read the derived table.
+
+**Cause.** A derived table has no database, so it matches no name that has one. `SHOW CREATE VIEW` omits the database.
+
+**Test.** The cases of `qualified_column_skips_derived_table` in `SessionKnownIssuesTest`, which are expected to fail.
