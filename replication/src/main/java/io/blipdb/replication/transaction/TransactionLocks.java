@@ -537,21 +537,23 @@ final class TransactionLocks {
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
             TransactionSnapshot.Step acquisition = () -> acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
-            return continueAfter(holdsObsoleteLocks(locks) ? manager.releaseLocks(owner) : null, acquisition);
+            return continueAfter(holdsObsoleteLocks(accesses) ? manager.releaseLocks(owner) : null, acquisition);
         }
 
         /**
          * Returns whether a query needs none of the rows that its discarded executions have locked. It would hold them
-         * while it waits for {@code locks}, in any key order, so two readers of a queue's first row could deadlock.
+         * while it waits for others, in any key order, so two readers of a queue's first row could deadlock.
+         *
+         * @param accesses all that the query needs, including those whose locks it already holds
          */
-        private boolean holdsObsoleteLocks(List<Access> locks) {
+        private boolean holdsObsoleteLocks(List<Access> accesses) {
             return holdsOnlyUnconfirmedLocks
                     && promisesReads
                     && restartAllowed
                     && !isExecuting
                     && claims.ranges.isEmpty()
                     && !statement.hasWrites()
-                    && manager.holdsOnlyOtherLocks(owner, locks);
+                    && manager.holdsOnlyOtherLocks(owner, accesses);
         }
 
         /** Returns whether the statement is a write that has to lock implicitly. A locking read never does. */

@@ -1,11 +1,14 @@
 package io.blipdb.testkit.interleaving;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.replication.lock.LockSets;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,19 @@ class QueueWorkerLockTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "queue_worker_fails_for_lower_insert", message = "the error of the update.*1213")
+    void workerUpdatesItsJobAfterInsertOfLowerKey() {
+        SimulatedConnection worker = beginTransaction(0);
+        cluster.executeStatement(worker, LOCKING_READ);
+        cluster.executeScript(beginTransaction(1), "INSERT INTO job VALUES (4, 0); COMMIT");
+
+        assertThat(cluster.awaitResult(worker.submitStatement("UPDATE job SET done = 1 WHERE id = 5"))
+                        .errorNumber())
+                .as("the error of the update")
+                .isZero();
+    }
+
+    @Test
     void restartKeepsLocksOfEarlierStatement() {
         SimulatedConnection holder = beginTransaction(0);
         SimulatedConnection worker = beginTransaction(1);
@@ -54,6 +70,26 @@ class QueueWorkerLockTest {
         cluster.awaitResult(read);
 
         assertThat(cluster.awaitResult(holder.submitStatement("SELECT id FROM job WHERE id = 9 FOR UPDATE NOWAIT"))
+                        .errorNumber())
+                .isEqualTo(3572);
+    }
+
+    @Test
+    void restartKeepsLocksThatExceedOneRequest() {
+        SimulatedConnection holder = beginTransaction(0);
+        SimulatedConnection worker = beginTransaction(1);
+        String rows = IntStream.rangeClosed(10, 10 + LockSets.MAX_LOCK_COUNT)
+                .mapToObj("(%d, 0)"::formatted)
+                .collect(joining(", "));
+        cluster.executeScript(holder, "INSERT INTO job VALUES (4, 1), " + rows + "; COMMIT; BEGIN");
+        cluster.executeStatement(holder, "UPDATE job SET done = 1 - done WHERE id IN (4, 5)");
+        CompletableFuture<Response> read = worker.submitStatement("SELECT SUM(id) FROM job WHERE done = 0 FOR UPDATE");
+        cluster.runUntil(read::isDone, Duration.ofSeconds(1));
+        assertThat(read).isNotDone();
+        cluster.executeStatement(holder, "COMMIT");
+        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
+
+        assertThat(cluster.awaitResult(holder.submitStatement("SELECT id FROM job WHERE id = 6 FOR UPDATE NOWAIT"))
                         .errorNumber())
                 .isEqualTo(3572);
     }

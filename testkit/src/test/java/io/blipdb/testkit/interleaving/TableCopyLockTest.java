@@ -131,6 +131,53 @@ class TableCopyLockTest {
         assertWaiterError("INSERT INTO t VALUES (10, 100, 0, 3)", 1205);
     }
 
+    @Test
+    @ExpectedFailure(issue = "earlier_snapshot_locks_replaced_table", message = "the error of the waiter.*but was: 0")
+    void lockExcludesTransactionWithSnapshotBeforeCopy() {
+        cluster.executeStatement(waiter, "SELECT paid FROM t WHERE id = 8 FOR UPDATE");
+        alterTable(COPY_ACTION);
+        cluster.executeStatement(holder, LOCKING_READ);
+
+        assertWaiterError(LOCKING_READ, 1205);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "locks_before_copy_are_ignored", message = "the error of the waiter.*but was: 0")
+    void lockTablesWaitsForRowLockAfterCopy() {
+        cluster.executeStatement(holder, "UPDATE t SET paid = 1 WHERE id = 7");
+        alterTable(COPY_ACTION);
+        cluster.executeStatement(waiter, "SET lock_wait_timeout = 1");
+
+        assertWaiterError("LOCK TABLES t WRITE", 1205);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "locks_before_copy_are_ignored", message = "the error of the waiter.*but was: 0")
+    void lockExcludesAfterSeventeenCopies() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        for (int scale = 1; scale <= 17; scale++) {
+            alterTable("MODIFY price DECIMAL(30, %d)".formatted(scale));
+        }
+
+        assertWaiterError(LOCKING_READ, 1205);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "write_queued_across_copy_deadlocks", message = "the error of the waiter.*but was: 1213")
+    void writeQueuedAcrossCopyDoesNotDeadlock() {
+        SimulatedConnection writer = cluster.openConnection(2);
+        cluster.executeStatement(holder, LOCKING_READ);
+        cluster.executeScript(writer, "INSERT INTO d.t (id) VALUES (9); SET innodb_lock_wait_timeout = 3600; BEGIN");
+        CompletableFuture<Response> write = writer.submitStatement("UPDATE d.t SET paid = 1 WHERE id IN (7, 8, 9)");
+        cluster.runUntil(write::isDone, Duration.ofSeconds(1));
+        alterTable(COPY_ACTION);
+        cluster.executeStatement(waiter, "UPDATE t SET paid = 2 WHERE id = 8");
+        cluster.executeStatement(holder, "ROLLBACK");
+        cluster.runUntil(write::isDone, Duration.ofSeconds(1));
+
+        assertWaiterError("SELECT paid FROM t WHERE id = 9 FOR UPDATE", 0);
+    }
+
     private void alterTable(String action) {
         cluster.executeStatement(cluster.openConnection(2), "ALTER TABLE d.t " + action);
     }

@@ -1,0 +1,12 @@
+# Some statements ignore row locks from before a table copy
+
+**Found by** an independent test of [the fix for table copies](bug-table-copy-releases-row-locks.md). The bug is older.
+
+**Symptom.** After a copy, `LOCK TABLES` and `DROP TABLE` do not wait for an earlier writer, which gets 1213. A row can also be locked twice after 17 copies, or if a node of release 0.2.0 makes the copy or takes the second lock.
+MySQL 8.4 lets the first transaction finish.
+
+**Cause.** `TableLocks.commitLocksAfterRowLocks` locks only the current keyspace. An index records 16 former keyspaces, and release 0.2.0 neither writes nor reads them.
+
+**Open.** No fix was tried.
+
+**Test.** Two expected failures in `TableCopyLockTest`. The case of release 0.2.0 was shown on real processes only.

@@ -1,0 +1,12 @@
+# A queue worker fails after an insert before its job
+
+**Found by** an independent test of [the fix for queue workers](bug-queue-workers-deadlock.md). The bug is older.
+
+**Symptom.** At `READ COMMITTED`, a worker locks a job with `ORDER BY id LIMIT 1 FOR UPDATE`. If a job with a lower id then commits, its next statement or commit gets 1213.
+That happened 14 times for 1,666 jobs, without faults. MySQL 8.4 lets it commit.
+
+**Cause.** The scanned range is certified but not locked, like [an absent key](bug-read-committed-lock-fails-for-new-row.md).
+
+**Open.** No fix was tried.
+
+**Test.** An expected failure in `QueueWorkerLockTest`.
