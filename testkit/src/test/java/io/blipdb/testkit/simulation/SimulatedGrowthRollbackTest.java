@@ -3,14 +3,27 @@ package io.blipdb.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
+import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.ForwardingLog;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.cluster.Variant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +35,7 @@ class SimulatedGrowthRollbackTest {
     void restoredFoundersWaitForTheMembersInTheirFiles(int founderCount) {
         try (var test = new ScriptedCluster(founderCount)) {
             List<SimulatedNode> founders = List.copyOf(test.cluster.getNodes());
-            growAndRollBack(test, founders, 3);
+            growAndRollBack(test, founders, provisionMembers(test, 3));
 
             assertFoundersWait(test, founders);
         }
@@ -33,7 +46,7 @@ class SimulatedGrowthRollbackTest {
         try (var test = new ScriptedCluster(3)) {
             test.cluster.getNode(2).kill();
             test.simulation.awaitCommits();
-            growAndRollBack(test, test.getNodes(0, 1), 2);
+            growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 2));
 
             assertFoundersWait(test, test.getNodes(0, 1, 2));
         }
@@ -61,18 +74,60 @@ class SimulatedGrowthRollbackTest {
         }
     }
 
-    /** Simulations with one seed start alike. The invariants of a single one would not allow both histories. */
+    @Test
+    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
+    void restoredFoundersWaitIfOneFileListsTheLaterMembers() {
+        try (var test = new ScriptedCluster(2)) {
+            List<SimulatedNode> founders = test.getNodes(0, 1);
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            growAndRollBack(test, founders, provisionMembers(test, 3));
+            test.cluster.startNode(founders.getFirst(), foundingMembers, StartMode.JOIN);
+
+            assertFoundersWait(test, founders);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
+    void founderThatWasPartitionedDuringTheGrowthCompletesNoQuorumWithRestoredFounders() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> addedMembers = provisionMembers(test, 2);
+            SimulatedNode founder = test.cluster.getNode(2);
+            // The restart loads a file that lists addedMembers.
+            founder.kill();
+            test.cluster.startNode(founder);
+            test.simulation.awaitCommits();
+            Runnable healAction = test.network.isolateNode(founder);
+            test.runForMillis(12_000);
+            growAndRollBack(test, test.getNodes(0, 1), addedMembers);
+            healAction.run();
+
+            assertFoundersWait(test, test.getNodes(0, 1, 2));
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
+    void restoredFoundersWaitIfTheirMembersChangedAtClusterVersion3() {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(List.of(2, 2)), new Version3Recovery())) {
+            changeMembers(
+                    test,
+                    test.cluster.findConfiguredMembers().stream()
+                            .map(member -> new Member(
+                                    member.id(), member.name(), member.host(), member.port(), member.zone(), 1))
+                            .toList());
+            growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 3));
+
+            assertFoundersWait(test, test.getNodes(0, 1));
+        }
+    }
+
     @Test
     void founderThatHasServedStopsWhenALaterMemberReportsAConflictingCommit() {
-        NodeStorage storage = createStorageOfLaterMember();
+        NodeStorage storage = createStorageOfLaterMember(2, test -> addMembers(test, provisionMembers(test, 3)));
         try (var test = new ScriptedCluster(2)) {
-            test.cluster.getNodes().forEach(SimulatedNode::losePower);
-            test.simulation.startAllNodes();
-            test.simulation.awaitCommits();
-            SimulatedNode laterMember =
-                    test.cluster.getNode(test.cluster.addNode(1).id());
-            laterMember.replaceStorage(storage);
-            test.cluster.startNode(laterMember);
+            rebootAllNodes(test);
+            startLaterMember(test, storage);
 
             assertThatThrownBy(() -> test.runForMillis(5000))
                     .isInstanceOf(DivergenceException.class)
@@ -80,10 +135,48 @@ class SimulatedGrowthRollbackTest {
         }
     }
 
-    private static NodeStorage createStorageOfLaterMember() {
+    @Test
+    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "a founder stops")
+    void founderThatHasReusedTheEpochOfALaterMemberStops() {
+        NodeStorage storage = createStorageOfLaterMember(2, test -> {
+            rebootAllNodes(test);
+            addMembers(test, provisionMembers(test, 3));
+        });
         try (var test = new ScriptedCluster(2)) {
-            addMembers(test, 3);
-            SimulatedNode node = test.cluster.getNode(2);
+            rebootAllNodes(test);
+            test.runForMillis(5000);
+            startLaterMember(test, storage);
+
+            assertThat(catchThrowable(() -> test.runForMillis(5000)))
+                    .as("a founder stops")
+                    .isInstanceOf(DivergenceException.class);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "removed_member_stops_restored_cluster",
+            message = "rolled back to before the cluster grew")
+    void removedMemberDoesNotStopAClusterThatWasRestoredToBeforeItsAddition() {
+        NodeStorage storage = createStorageOfLaterMember(3, test -> {
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            addMembers(test, provisionMembers(test, 1));
+            changeMembers(test, foundingMembers);
+        });
+        try (var test = new ScriptedCluster(3)) {
+            rebootAllNodes(test);
+            startLaterMember(test, storage);
+
+            assertThatCode(() -> test.runForMillis(5000)).doesNotThrowAnyException();
+            assertThat(test.getNodes(0, 1, 2)).allMatch(SimulatedNode::isPrimary);
+        }
+    }
+
+    /** Simulations with one seed start alike. The invariants of a single one would not allow both histories. */
+    private static NodeStorage createStorageOfLaterMember(int founderCount, Consumer<ScriptedCluster> growthAction) {
+        try (var test = new ScriptedCluster(founderCount)) {
+            growthAction.accept(test);
+            SimulatedNode node = test.cluster.getNode(founderCount);
             var flush = node.getProcess().flushStore();
             test.simulation.awaitCondition("the store is flushed", flush::isDone);
             node.losePower();
@@ -91,11 +184,24 @@ class SimulatedGrowthRollbackTest {
         }
     }
 
-    private static void growAndRollBack(ScriptedCluster test, List<SimulatedNode> restoredNodes, int addedCount) {
+    private static void rebootAllNodes(ScriptedCluster test) {
+        test.cluster.getNodes().forEach(SimulatedNode::losePower);
+        test.simulation.startAllNodes();
+        test.simulation.awaitCommits();
+    }
+
+    private static void startLaterMember(ScriptedCluster test, NodeStorage storage) {
+        SimulatedNode laterMember = test.cluster.getNode(test.cluster.addNode(1).id());
+        laterMember.replaceStorage(storage);
+        test.cluster.startNode(laterMember);
+    }
+
+    private static void growAndRollBack(
+            ScriptedCluster test, List<SimulatedNode> restoredNodes, List<Member> addedMembers) {
         List<NodeStorage> snapshots = restoredNodes.stream()
                 .map(node -> node.getStorage().snapshotVolume())
                 .toList();
-        List<SimulatedNode> addedNodes = addMembers(test, addedCount);
+        List<SimulatedNode> addedNodes = addMembers(test, addedMembers);
         restoredNodes.forEach(SimulatedNode::losePower);
         addedNodes.forEach(SimulatedNode::kill);
         test.runForMillis(500);
@@ -113,18 +219,49 @@ class SimulatedGrowthRollbackTest {
         test.verifyRecovery();
     }
 
-    private static List<SimulatedNode> addMembers(ScriptedCluster test, int addedCount) {
+    private static List<Member> provisionMembers(ScriptedCluster test, int memberCount) {
+        return Stream.generate(() -> test.cluster.addNode(1)).limit(memberCount).toList();
+    }
+
+    private static List<SimulatedNode> addMembers(ScriptedCluster test, List<Member> addedMembers) {
         List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
-        List<SimulatedNode> addedNodes = new ArrayList<>();
-        for (int index = 0; index < addedCount; index++) {
-            members.add(test.cluster.addNode(1));
-            addedNodes.add(test.cluster.getNode(members.getLast().id()));
-        }
+        members.addAll(addedMembers);
+        List<SimulatedNode> addedNodes = addedMembers.stream()
+                .map(member -> test.cluster.getNode(member.id()))
+                .toList();
         addedNodes.forEach(test.cluster::startNode);
+        changeMembers(test, members);
+        long startNanos = test.scheduler.getNowNanos();
+        test.simulation.awaitCondition(
+                "every added member commits",
+                () -> addedNodes.stream()
+                        .allMatch(node -> test.simulation.getWorkload().hasCommittedSince(node, startNanos)));
+        return addedNodes;
+    }
+
+    private static void changeMembers(ScriptedCluster test, List<Member> members) {
         var result = test.cluster.changeMembers(test.getSequencer(), members);
         test.simulation.awaitCondition("the change is in force", result::isDone);
         assertThat(result).isCompleted();
-        test.simulation.awaitCommits();
-        return addedNodes;
+    }
+
+    /** A starting member reads the membership entries of its log as release 0.2.0 wrote them. */
+    private static final class Version3Recovery implements Variant {
+        @Override
+        public Log decorateLog(int nodeId, Log log) {
+            return new ForwardingLog(log) {
+                @Override
+                public List<LogEntry> readBlocking(long fromSeqno, int maxBytes) {
+                    return super.readBlocking(fromSeqno, maxBytes).stream()
+                            .map(entry -> Payloads.isMembership(entry.payload()) ? convertEntry(entry) : entry)
+                            .toList();
+                }
+            };
+        }
+
+        private static LogEntry convertEntry(LogEntry entry) {
+            Membership membership = MembershipCodec.decode(entry.payload()).withClusterVersion(VersionRange.VERSION_3);
+            return new LogEntry(entry.seqno(), entry.epoch(), MembershipCodec.encode(membership));
+        }
     }
 }
