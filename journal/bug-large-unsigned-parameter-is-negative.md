@@ -1,6 +1,6 @@
 # Connector/J sends a large unsigned parameter as a negative number
 
-**Found by** an independent test of the fixes of queries. **Fixed except in arithmetic.**
+**Found by** an independent test of the fixes of queries. **Partly fixed.**
 
 **Symptom.** With server-side statements and a `BigInteger` of 2^63 or more, `hash IN (?, 1)` and `hash = COALESCE(?, hash)` miss their row, and `SET hash = IF(id = 1, ?, hash)` gives 1264. Release 0.2.0 does the same.
 
@@ -9,7 +9,8 @@
 **Fix.** As in MySQL, a placeholder of a comparison or conditional is reported as unsigned if the first operand with a type is a BIGINT UNSIGNED or BIT(64).
 
 **Still open** for arithmetic, because the driver would [wrap the negative amount](bug-negative-parameter-wraps.md) of `balance + ?` without an error.
+An independent test of this fix also found it in `FIELD`, and in `COALESCE` with a DOUBLE or text operand. No fix was tried for those.
 
-**Tests.** `parameterAboveTheSignedRangeKeepsItsValue` in `ParameterComparisonTest` and, for arithmetic, in `SqlKnownIssuesTest`.
+**Tests.** `parameterAboveTheSignedRangeKeepsItsValue` in `ParameterComparisonTest` and, for the open cases, in `SqlKnownIssuesTest`.
 
 **Cost.** In these positions `setObject` now wraps a negative number, as it does for MySQL.

@@ -5,6 +5,7 @@ import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.router.protocol.Fields;
 import io.blipdb.router.protocol.Progress;
 import io.blipdb.router.protocol.StateEntry;
+import io.blipdb.sql.session.PendingCommit;
 import io.blipdb.sql.session.RecordAdditions;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SessionMigration;
@@ -105,7 +106,7 @@ final class SessionExporter {
 
     /** Describes the session as it will be after the commit that is being prepared, or returns null if it cannot move. */
     @Nullable
-    Progress describeCommit(boolean continuesRequest, int resumeOffset, int resumeSequenceId) {
+    Progress describeCommit(PendingCommit commit, int resumeSequenceId) {
         if (!canExport()) {
             return null;
         }
@@ -116,14 +117,16 @@ final class SessionExporter {
         if (hasSentBaseSettings) {
             changes = addChange(changes, RoutedSettings.BASE_KEY, Fields.NO_BYTES);
         }
-        if (!continuesRequest) {
+        boolean endsStatement = commit.response() != PendingCommit.Response.NONE;
+        boolean continuesRequest = !endsStatement || commit.hasMoreResults();
+        if (endsStatement) {
             changes = addKillHistory(changes, migration.getKillHistory().getRequestIds());
         }
         return new Progress(
                 Progress.MOVABLE | Progress.CLEARS_RECORD | (continuesRequest ? Progress.CONTINUES : 0),
                 changes,
                 continuesRequest
-                        ? encodeStatus(resumeOffset, resumeSequenceId)
+                        ? encodeStatus(commit.resumeOffset(), resumeSequenceId)
                         : encodeStatus(0, CommandDispatcher.NO_CONTINUATION),
                 Fields.NO_BYTES);
     }

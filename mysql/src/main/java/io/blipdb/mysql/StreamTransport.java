@@ -387,8 +387,7 @@ final class StreamTransport implements Transport {
             return null;
         }
         PacketWriter response = connection.getOutput().previewResponse(commit);
-        boolean continuesRequest = commit.response() == PendingCommit.Response.NONE || commit.hasMoreResults();
-        Progress progress = exporter.describeCommit(continuesRequest, commit.resumeOffset(), response.getSequenceId());
+        Progress progress = exporter.describeCommit(commit, response.getSequenceId());
         byte[] outcome =
                 progress == null ? null : new CommitOutcome(responseCount, progress, response.toByteArray()).encode();
         response.truncate(0);

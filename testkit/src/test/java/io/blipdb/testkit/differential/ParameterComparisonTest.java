@@ -81,6 +81,16 @@ class ParameterComparisonTest {
     }
 
     @Test
+    void castOfAConditionalWithAParameterChecksTheBytesOfABitBranch() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY, flags BIT(8));
+                INSERT INTO seat VALUES (1, 0), (2, 65), (3, 200);
+                PREPARE query FROM 'SELECT CAST(IF(id = 1, ?, flags) AS CHAR) FROM seat ORDER BY id';
+                SET @value = 1;
+                EXECUTE query USING @value""");
+    }
+
+    @Test
     void parameterKeepsTheCollationOfItsPrepare() throws Exception {
         servers.assertSameResult("""
                 PREPARE comparison FROM 'SELECT ? = ''A''';

@@ -151,7 +151,7 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hash MOD ? = 0"})
+    @ValueSource(strings = {"hash MOD ? = 0", "FIELD(hash, ?)", "COALESCE(?, hash, 0e0) > 0"})
     @ExpectedFailure(issue = "large_unsigned_parameter_is_negative", message = "MySQL: 1, BlipDB: 0")
     void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
         servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
@@ -166,6 +166,19 @@ class SqlKnownIssuesTest {
                 return rows.next() ? rows.getString(1) : "no row";
             }
         });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "dumped_view_has_long_alias", message = "MySQL: error 1166, BlipDB: 0 affected")
+    void mySqlAcceptsTheDumpOfAViewWithALongQualifiedItem() throws Exception {
+        String table = "CREATE TABLE seat (id INT); ";
+        String shown = servers.executeOnNode("CREATE DATABASE venue; USE venue; " + table + """
+                CREATE VIEW report AS SELECT * FROM (
+                    SELECT CASE WHEN id > 100 THEN id * 100 WHEN id > 50 THEN 0 ELSE venue.seat.id END FROM seat) d;
+                SHOW CREATE VIEW report""");
+        String query = shown.substring(shown.indexOf("SELECT"), shown.lastIndexOf(") d")) + ") d";
+
+        servers.assertSameResult(table + "CREATE VIEW report AS " + query);
     }
 
     @Test

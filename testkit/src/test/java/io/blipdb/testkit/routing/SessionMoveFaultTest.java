@@ -465,6 +465,31 @@ class SessionMoveFaultTest {
     }
 
     @Test
+    void killQueryDoesNotInterruptARequestAgainAfterItsCommit() {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        int nodeId = findClientNodeId();
+        SimulatedClient operator = openClientOnAnotherNode(nodeId);
+        router.executeRequest(operator, "CREATE TABLE test.audit (id INT PRIMARY KEY)");
+        router.executeRequest(operator, "BEGIN; SELECT * FROM test.job FOR UPDATE");
+        CompletableFuture<Response> request = ScriptedRouter.sendCommand(
+                client,
+                SimulatedClient.COM_QUERY,
+                "DO SLEEP(200); INSERT INTO audit VALUES (1); UPDATE job SET status = 2");
+        cluster.runFor(Duration.ofMillis(100));
+
+        Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+        CompletableFuture<Response> kill =
+                ScriptedRouter.sendCommand(operator, SimulatedClient.COM_QUERY, "KILL QUERY " + id);
+        runUntilAnswered(kill);
+        cluster.runFor(BLIP_DURATION);
+        resume.run();
+        assertThat(router.awaitResponse(kill).errorNumber()).as("KILL QUERY").isZero();
+        router.executeRequest(operator, "COMMIT");
+
+        assertThat(router.awaitResponse(request).errorNumber()).as("the update").isZero();
+    }
+
+    @Test
     void killQueryReturnsWhileTheNextStatementOfItsTargetWaits() {
         String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
         SimulatedClient operator = openClientOnAnotherNode(findClientNodeId());

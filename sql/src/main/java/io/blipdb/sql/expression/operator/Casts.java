@@ -66,12 +66,12 @@ public final class Casts {
                         Operand.asDouble(operand),
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
             case STRING -> {
-                // The selected branch keeps its own scale. Stored expressions, which have no placeholder, must not
-                // change.
+                // The selected branch keeps its own scale, and a BIT value its bytes. Stored expressions, which have no
+                // placeholder, must not change.
                 Expression source = operand instanceof CaseSelection selection
                                 && selection.hasPlaceholderResult()
                                 && operand.type().isNumeric()
-                        ? Coercions.coerceTo(operand, target)
+                        ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
                         : operand;
                 yield derivation.apply(
                         Operand.asValue(source),
