@@ -162,6 +162,21 @@ class LockConflictKnownIssuesTest {
         assertNoErrors(List.of(startStatement(first, "UPDATE event SET price = 1")));
     }
 
+    @Test
+    @ExpectedFailure(issue = "queue_read_deadlocks_behind_insert", message = "the errors.*1213")
+    void inserterLocksTheFinishedJobOfAWaitingQueueRead() {
+        SimulatedConnection inserter = cluster.openConnection(2);
+        cluster.executeScript(first, "BEGIN; UPDATE event SET price = 1 WHERE id = 10");
+        cluster.executeScript(second, "SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
+        CompletableFuture<Response> read =
+                startStatement(second, "SELECT id FROM event WHERE price = 0 ORDER BY id LIMIT 1 FOR UPDATE");
+        cluster.executeScript(inserter, "USE shop; BEGIN; INSERT INTO event VALUES (5, 0)");
+        cluster.executeStatement(first, "COMMIT");
+        cluster.runUntil(read::isDone, RESPONSE_TIMEOUT);
+
+        assertNoErrors(List.of(startStatement(inserter, "SELECT id FROM event WHERE id = 10 FOR UPDATE")));
+    }
+
     /** Returns once {@code sql} has ended or waits for a lock. */
     private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
         CompletableFuture<Response> response = connection.submitStatement(sql);
