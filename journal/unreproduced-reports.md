@@ -46,8 +46,17 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 | `serial IN (SELECT ?)` compares a string above 2^53 as a DOUBLE | Of two neighbors it matches both and MySQL 8.4 neither, so MySQL gives no expected value. |
 | `setNString` stores an emoji, where MySQL gives 1366 | Nothing is lost or wrong. |
 
+## Seen, and not traced
+
+- In a cluster of releases 0.2.0 and 0.3.0, 54 of 64,715 `KILL`s got 1094, and 7 `SKIP LOCKED` reads were empty after a killed `UPDATE`.
+- One cancellation by Connector/J failed with "Communications link failure" during faults.
+- A re-executed `SUM(IF(c, ?, datetime)) OVER ()` differed from MySQL.
+- `BlipTest` with nine nodes had a commit gap of 7 s on b81690cb, at a load average of about 150 on 32 cores. The nodes' logs show stalls of 10 s beyond the injected blip, so CPU starvation is the likely cause.
+
 ## Only read in the code, and not tried
 
+- A pending `ALTER TABLE ... RENAME` may publish a name that another session has locked.
+- `fitToCapacity` may drop the locks of unique keys when requests race at half of the lock table's capacity.
 - A generated column that [compares JSON text with a column](bug-json-text-compares-case-sensitively.md) keeps the values of an earlier release, like the stored `UPPER` of the README.
 - A view that a view of release 0.1.0 reads is [bound by the old rule](bug-old-view-with-binary-literal-fails.md) for binary literals.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
