@@ -9,5 +9,3 @@
 **Open.** No fix was tried. It needs a log command that releases single locks.
 
 **Test.** An expected failure in `QueueWorkerLockTest`.
-
-**Also seen.** At `REPEATABLE READ`, six workers whose first statement took a job by a secondary index, beside two or four producers, got 1213 for a lock cycle in 2 of 6 runs, once 133 times for 213 jobs. Release 0.2.0 did in 4 of 4 runs, and MySQL not in its one run. An independent test of the insert locks found that. Its cause is not confirmed, and it has no test.

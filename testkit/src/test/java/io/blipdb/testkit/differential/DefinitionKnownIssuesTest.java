@@ -90,6 +90,25 @@ class DefinitionKnownIssuesTest {
         compareAfterLockedStatement("LOCK TABLES missing READ", "SELECT * FROM draft");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE seat",
+                "TRUNCATE seat",
+                "ALTER TABLE seat ADD price INT",
+                "RENAME TABLE seat TO sale",
+                "CREATE TABLE sale (id INT)",
+                "CREATE VIEW sale AS SELECT 1"
+            })
+    @ExpectedFailure(issue = "ddl_changes_unlocked_table", message = "MySQL: error (1100|1192), BlipDB: 0 affected")
+    void lockTablesRefusesDdlOnOtherTables(String ddl) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("CREATE TABLE draft (id INT); CREATE TABLE seat (id INT); LOCK TABLES draft WRITE");
+            return session.executeScript(ddl);
+        });
+    }
+
     private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             connector.openSession().executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; " + holderSql);

@@ -146,6 +146,19 @@ class LockConflictKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "rejected_row_blocks_insert", message = "the errors.*1205")
+    void primaryKeyOfARejectedRowIsInsertedByAnotherTransaction() {
+        cluster.executeScript(first, """
+                ALTER TABLE ticket ADD UNIQUE (buyer);
+                SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+                BEGIN;
+                INSERT IGNORE INTO ticket VALUES (2, 20, 0)""");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 1; BEGIN");
+
+        assertNoErrors(List.of(startStatement(second, "INSERT INTO ticket VALUES (2, 10, 7)")));
+    }
+
+    @Test
     @ExpectedFailure(issue = "dropped_table_keeps_related_locks", message = "the errors.*1205")
     void dropOfTheOnlyLockedTableUnlocksItsParent() {
         cluster.executeScript(first, "LOCK TABLES ticket WRITE; DROP TABLE ticket");

@@ -13,8 +13,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Workers at READ COMMITTED lock the first job of a queue whose inserts commit out of key order. */
+/** Workers lock the first job of a queue whose inserts commit out of key order. */
 @Timeout(300)
 class QueueWorkerLockTest {
     private static final String LOCKING_READ = "SELECT id FROM job WHERE done = 0 ORDER BY id LIMIT 1 FOR UPDATE";
@@ -57,6 +59,27 @@ class QueueWorkerLockTest {
                         .errorNumber())
                 .as("the error of the update")
                 .isZero();
+    }
+
+    /** {@code first} gets the index range and then needs job 1. {@code second} holds job 1 and waits for that range. */
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE-READ", "SERIALIZABLE"})
+    @ExpectedFailure(issue = "indexed_queue_read_deadlocks", message = "the errors.*1213")
+    void workersOfAnIndexedQueueDoNotDeadlock(String isolationLevel) {
+        SimulatedConnection producer = cluster.openConnection(1);
+        cluster.executeScript(
+                producer, "TRUNCATE d.job; ALTER TABLE d.job ADD KEY (done); BEGIN; INSERT INTO d.job VALUES (1, 0)");
+        SimulatedConnection laterProducer = beginTransaction(2);
+        cluster.executeStatement(laterProducer, "INSERT INTO job VALUES (2, 0)");
+        SimulatedConnection first = beginTransaction(0, isolationLevel);
+        SimulatedConnection second = beginTransaction(1, isolationLevel);
+
+        CompletableFuture<Response> firstRead = startRead(first);
+        cluster.executeStatement(producer, "COMMIT");
+        CompletableFuture<Response> secondRead = startRead(second);
+        cluster.executeStatement(laterProducer, "COMMIT");
+
+        assertReadsSucceed(first, firstRead, second, secondRead);
     }
 
     @Test
@@ -107,6 +130,15 @@ class QueueWorkerLockTest {
         cluster.runUntil(firstRead::isDone, Duration.ofMillis(100));
         cluster.executeStatement(lowerHolder, "COMMIT");
 
+        assertReadsSucceed(first, firstRead, second, secondRead);
+    }
+
+    /** Commits the worker whose read ends first, which unblocks the other. */
+    private void assertReadsSucceed(
+            SimulatedConnection first,
+            CompletableFuture<Response> firstRead,
+            SimulatedConnection second,
+            CompletableFuture<Response> secondRead) {
         cluster.waitUntil(() -> firstRead.isDone() || secondRead.isDone());
         cluster.executeStatement(firstRead.isDone() ? first : second, "COMMIT");
 
@@ -117,8 +149,12 @@ class QueueWorkerLockTest {
     }
 
     private SimulatedConnection beginTransaction(int nodeIndex) {
+        return beginTransaction(nodeIndex, "READ-COMMITTED");
+    }
+
+    private SimulatedConnection beginTransaction(int nodeIndex, String isolationLevel) {
         SimulatedConnection connection = cluster.openConnection(nodeIndex);
-        cluster.executeScript(connection, "USE d; SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
+        cluster.executeScript(connection, "USE d; SET transaction_isolation = '%s'; BEGIN".formatted(isolationLevel));
         return connection;
     }
 

@@ -1,0 +1,12 @@
+# DDL changes a table that its session has not locked (open)
+
+**Found by** an independent test of table locks, which confirmed an earlier report. Release 0.2.0 has it too.
+
+**Symptom.** After `LOCK TABLES draft WRITE`, `DROP TABLE`, `TRUNCATE`, `ALTER TABLE`, `CREATE INDEX`, `RENAME TABLE` and `CREATE TABLE` of another table succeed, where MySQL 8.4
+gives 1100. So do `CREATE VIEW` and `DROP DATABASE`, where it gives 1192.
+
+**Cause.** `TableLocks.checkTableIsLocked` is not called for DDL.
+
+**Open.** No fix was tried.
+
+**Test.** `DefinitionKnownIssuesTest.lockTablesRefusesDdlOnOtherTables`.

@@ -1,0 +1,12 @@
+# A rejected row blocks an insert of its primary key (open)
+
+**Found by** an independent test of [the fix of its insert lock](bug-rejected-row-takes-insert-lock.md). Release 0.2.0 has it too.
+
+**Symptom.** At `READ COMMITTED`, an `INSERT`, with or without `IGNORE`, is rejected for a duplicate secondary key. While its transaction is open, another insert of that primary key
+gets 1205. MySQL 8.4 does not wait.
+
+**Cause.** The rollback of the row removes the claim of its insert lock, but not its key from `StatementClaims.writtenKeys`.
+
+**Open.** No fix was tried.
+
+**Test.** `LockConflictKnownIssuesTest.primaryKeyOfARejectedRowIsInsertedByAnotherTransaction`.
