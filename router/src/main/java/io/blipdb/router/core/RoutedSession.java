@@ -144,6 +144,7 @@ public final class RoutedSession {
     void onStreamLost(Stream source) {
         if (source.equals(probe)) {
             endProbe();
+            forwardInput();
         } else if (canResume()) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else {
@@ -160,6 +161,7 @@ public final class RoutedSession {
             // Once the session has left its stream, only the probe has a snapshot that matches.
             if (stream != null) {
                 endProbe();
+                forwardInput();
             }
         } else if (canMove() && !image.hasOnlyRead()) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
@@ -301,8 +303,15 @@ public final class RoutedSession {
                 leaveStream(RouterCounter.BALANCING_MOVES);
                 return;
             }
-            pinRequest();
-            input.setDemand(Demand.PAYLOAD);
+            lagToleranceNanos = 0;
+            if (router.hasHealthyChannel()) {
+                // An open transaction makes the move or probe that its backoff has postponed.
+                onChannelFailing(current);
+            }
+            if (current.equals(stream) && probe == null) {
+                pinRequest();
+                input.setDemand(Demand.PAYLOAD);
+            }
             return;
         }
         if (input.isEmpty() || !current.channel().getSink().isWritable()) {
@@ -464,6 +473,7 @@ public final class RoutedSession {
             endProbe();
             // After LOST the next tick tries again. A differing replay would become error 1213, so the session waits.
             hasProbed = stream != null && type != FrameType.LOST;
+            forwardInput();
         }
     }
 
