@@ -109,6 +109,23 @@ class DefinitionKnownIssuesTest {
         });
     }
 
+    @Test
+    @ExpectedFailure(issue = "write_uses_replaced_view", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void writeThroughAReplacedViewReachesItsNewTable() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE old_sale (id INT);
+                    CREATE TABLE new_sale (id INT);
+                    CREATE VIEW sale AS SELECT id FROM old_sale;
+                    SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+                    BEGIN;
+                    SELECT id FROM new_sale""");
+            connector.openSession().executeScript("CREATE OR REPLACE VIEW sale AS SELECT id FROM new_sale");
+            return session.executeScript("INSERT INTO sale VALUES (1); COMMIT; SELECT COUNT(*) FROM sale");
+        });
+    }
+
     private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             connector.openSession().executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; " + holderSql);

@@ -33,6 +33,24 @@ class DefinitionKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "auto_increment_reset_repeats_open_id", message = "the id after the reset")
+    void autoIncrementResetSkipsTheIdOfAnOpenTransaction() {
+        String insert = "INSERT INTO shop.sale () VALUES ()";
+        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY); BEGIN; " + insert);
+        List<String> firstId = queryValues(holder, "SELECT LAST_INSERT_ID()");
+
+        cluster.executeStatement(other, "ALTER TABLE shop.sale AUTO_INCREMENT = 1");
+        CompletableFuture<Response> secondInsert = other.submitStatement(insert);
+
+        assertThat(cluster.awaitResult(secondInsert).errorNumber())
+                .as("the error of inserting the id after the reset")
+                .isZero();
+        assertThat(queryValues(other, "SELECT LAST_INSERT_ID()"))
+                .as("the id after the reset")
+                .isNotEqualTo(firstId);
+    }
+
+    @Test
     @ExpectedFailure(
             issue = "node_failure_frees_named_lock_during_schema_change",
             message = "the lock is free during the change")

@@ -108,6 +108,35 @@ class RouterProcessFaultTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "full_node_refuses_router_channel", message = "the session after the crash")
+    void sessionMovesToANodeThatWasFullWhenTheRouterStarted() throws Exception {
+        try (LocalCluster cluster = LocalCluster.create(
+                        directory,
+                        LocalCluster.createLoopbackMembers(3),
+                        Operator.ROOT_PASSWORD,
+                        Map.of("max_connections", "50", "warm_up_timeout", "\"0s\""));
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.start();
+            for (LocalNode node : cluster.getNodes().subList(1, 3)) {
+                assertThatThrownBy(() -> {
+                            for (int index = 0; index <= 50; index++) {
+                                openConnection(node.getMember().getSqlAddress());
+                            }
+                        })
+                        .hasMessageContaining("Too many connections");
+            }
+            routers.start();
+            Connection session = openConnection(routers.listClientEndpoints().getFirst());
+            executeScript(session, "CREATE DATABASE shop; CREATE TABLE shop.seat (id INT); SELECT * FROM shop.seat");
+            cluster.getNodes().getFirst().kill();
+
+            assertThatCode(() -> executeSql(session, "SELECT 1"))
+                    .as("the session after the crash")
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void gracefulStopWaitsForAnUpload() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1);
                 LocalRouters routers = new LocalRouters(cluster, 1)) {
