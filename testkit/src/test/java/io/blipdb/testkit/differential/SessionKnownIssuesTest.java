@@ -73,6 +73,23 @@ class SessionKnownIssuesTest {
                 "CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; " + script + "; INSERT INTO seat VALUES (1)");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "START TRANSACTION READ ONLY; CREATE TEMPORARY TABLE sale (id INT)",
+                "START TRANSACTION READ ONLY; DROP TEMPORARY TABLE seat",
+                "SET SESSION TRANSACTION READ ONLY; ALTER TABLE seat ADD price INT",
+                "SET SESSION TRANSACTION READ ONLY; TRUNCATE seat"
+            })
+    @ExpectedFailure(issue = "access_mode_ends_early", message = "MySQL: error 1792, BlipDB: 0 affected")
+    void readOnlyModeRefusesTemporaryTableDdl(String script) throws Exception {
+        // Without useLocalSessionState, the driver queries the access mode and refuses the statement itself.
+        servers.assertSameResult(
+                "mysql",
+                "useLocalSessionState=true",
+                connector -> connector.openSession().executeScript("CREATE TEMPORARY TABLE seat (id INT); " + script));
+    }
+
     @Test
     @ExpectedFailure(issue = "load_data_substitutes_other_values", message = "MySQL: \\[], BlipDB: \\[free]")
     void missingEnumFieldIsLoadedAsTheEmptyString() throws Exception {
@@ -109,6 +126,24 @@ class SessionKnownIssuesTest {
             return session.executeScript("""
                     CREATE TABLE seat (id INT); INSERT INTO seat VALUES (1);
                     SELECT (SELECT %s.seat.id FROM (SELECT 2 AS id) seat) FROM seat""".formatted(session.connection().getCatalog()));
+        });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "qualified_column_skips_derived_table", message = "MySQL: \\[0], BlipDB: error 1066")
+    void tableAndDerivedTableCanShareAName() throws Exception {
+        servers.assertSameResult("CREATE TABLE seat (id INT); SELECT COUNT(*) FROM seat, (SELECT 1 AS price) seat");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "alter_rename_checks_privileges_late", message = "MySQL: error 1142, BlipDB: error 1146")
+    void alterTableChecksRenamePrivilegesBeforeExistence() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeStatement("CREATE USER migrator");
+            session.executeStatement("GRANT ALTER, DROP ON %s.* TO migrator"
+                    .formatted(session.connection().getCatalog()));
+            return connector.openSession("migrator").executeScript("ALTER TABLE missing RENAME TO seat");
         });
     }
 

@@ -181,6 +181,18 @@ class SqlKnownIssuesTest {
         servers.assertSameResult(table + "CREATE VIEW report AS " + query);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"flags", "IF(id = 1, ?, flags)"})
+    @ExpectedFailure(issue = "cast_of_bit_to_ascii_is_null", message = "MySQL: \\[1], BlipDB: \\[null]")
+    void castToAsciiAcceptsANonAsciiByte(String operand) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT, flags BIT(8));
+                INSERT INTO seat VALUES (2, 200);
+                PREPARE query FROM 'SELECT LENGTH(CONVERT(%s USING ascii)) FROM seat';
+                SET @value = 1;
+                EXECUTE query %s""".formatted(operand, operand.contains("?") ? "USING @value" : ""));
+    }
+
     @Test
     @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
     void castToTextKeepsTheScaleOfTheSelectedBranch() throws Exception {
@@ -188,6 +200,33 @@ class SqlKnownIssuesTest {
                 CREATE TABLE sale (id INT, price DECIMAL(5, 2));
                 INSERT INTO sale VALUES (1, 1);
                 SELECT CAST(IF(id = 1, 2, price) AS CHAR) FROM sale""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADDTIME", "SUBTIME"})
+    @ExpectedFailure(issue = "addtime_accepts_conditional_datetime", message = "MySQL: \\[null], BlipDB: \\[2024-01-01")
+    void conditionalWithADateIsNotATimeInterval(String functionName) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, sold_at DATETIME, paid_at TIMESTAMP);
+                INSERT INTO sale VALUES (1, '2024-01-01 10:00:00', '2024-01-02 03:00:00');
+                SELECT %s(sold_at, IF(id = 1, sold_at, paid_at)) FROM sale""".formatted(functionName));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET NAMES utf8mb3; PREPARE query FROM 'SELECT ? = ''a'''",
+                "SET NAMES latin1; PREPARE query FROM 'SELECT ? = ''a'''",
+                "PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE name = ?'"
+            })
+    @ExpectedFailure(issue = "unconvertible_parameter_is_accepted", message = "MySQL: error 3988, BlipDB: \\[0]")
+    void parameterOutsideItsCharacterSetIsRefused(String preparation) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20) CHARACTER SET latin1);
+                INSERT INTO customer VALUES ('?');
+                SET @emoji = _utf8mb4 X'F09F9880';
+                %s;
+                EXECUTE query USING @emoji""".formatted(preparation));
     }
 
     @Test

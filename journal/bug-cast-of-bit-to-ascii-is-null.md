@@ -1,0 +1,10 @@
+# A cast of BIT to ascii is NULL
+
+**Found by** an independent test of [a related fix](bug-cast-of-conditional-bit-is-unchecked.md). **Open**; no fix was tried.
+
+**Symptom.** `CAST` or `CONVERT` to `ascii` of a `BIT` value with a byte above 127 gives NULL, where MySQL accepts the byte.
+
+**Cause.** `Casts.toCharacters` validates bytes in every character set, but MySQL accepts any byte as `ascii`. The related fix extended that validation to `IF(id = 1, ?, flags)`,
+which gave `?` for `ascii` before, as a `utf8mb4` client of MySQL receives it. It stays, because it corrects the more common casts to `utf8mb4` and `utf8mb3`.
+
+**Test.** `SqlKnownIssuesTest.castToAsciiAcceptsANonAsciiByte`.
