@@ -153,7 +153,23 @@ class ReplicationKnownIssuesTest {
                 EXECUTE creation""");
     }
 
-    private void assertReplicaApplies(String script) throws Exception {
+    @Test
+    @ExpectedFailure(issue = "replica_needs_row_format", message = "the replica's error.*Index column size too large")
+    void replicaWithAnotherDefaultAppliesAnExplicitRowFormat() throws Exception {
+        assertReplicaApplies(
+                "CREATE TABLE artist (name VARCHAR(255) CHARSET utf8mb4 UNIQUE) ROW_FORMAT = DYNAMIC",
+                "SET GLOBAL innodb_default_row_format = COMPACT");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "replica_needs_row_format", message = "the replica's error.*uses block size 8192")
+    void replicaAppliesATableInItsCompressedTablespace() throws Exception {
+        assertReplicaApplies(
+                "CREATE TABLE sale (id INT) ROW_FORMAT = COMPRESSED KEY_BLOCK_SIZE = 8 TABLESPACE archive",
+                "CREATE TABLESPACE archive FILE_BLOCK_SIZE = 8192");
+    }
+
+    private void assertReplicaApplies(String script, String... replicaSetupStatements) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
                 var replica =
                         new SourceServer(Product.MYSQL, directory.resolve("replica"), "--replica-parallel-workers=0")) {
@@ -172,6 +188,9 @@ class ReplicationKnownIssuesTest {
                                         .toArray()));
                 executeScript(connection, "CREATE DATABASE shop; USE shop; " + script);
                 end = executeSql(connection, "SHOW BINARY LOG STATUS");
+            }
+            for (String statement : replicaSetupStatements) {
+                replica.executeSql(statement);
             }
             replica.executeSql("START REPLICA");
             Operator.waitUntil("the replica stops or reaches " + end, () -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.router.core.RouterCounter;
 import io.blipdb.router.core.RouterStatus;
+import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
@@ -22,8 +23,12 @@ final class ScriptedRouter {
     private final SimulatedRouter router;
 
     ScriptedRouter(String name, RoutedCluster cluster) {
+        this(name, cluster, UnaryOperator.identity());
+    }
+
+    ScriptedRouter(String name, RoutedCluster cluster, UnaryOperator<FrameSink> sinkDecorator) {
         this.cluster = cluster;
-        router = new SimulatedRouter(name, cluster, UnaryOperator.identity());
+        router = new SimulatedRouter(name, cluster, sinkDecorator);
     }
 
     SimulatedClient openClient() {
@@ -75,6 +80,10 @@ final class ScriptedRouter {
         cluster.runFor(pauseDuration);
         resume.run();
         cluster.runFor(BLIP_DURATION);
+    }
+
+    RouterStatus getStatus() {
+        return router.getCore().getStatus();
     }
 
     long getFailoverMoveCount() {

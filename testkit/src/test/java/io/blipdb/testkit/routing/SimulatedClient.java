@@ -156,7 +156,11 @@ final class SimulatedClient implements ClientLink {
                 .writeMediumLE(payload.readableBytes())
                 .writeByte(sequenceId++)
                 .writeBytes(payload);
-        router.getThread().execute(() -> requireNonNull(session).onInput(packet));
+        sendBytes(packet);
+    }
+
+    void sendBytes(ByteBuf bytes) {
+        router.getThread().execute(() -> requireNonNull(session).onInput(bytes));
     }
 
     private void finishResponse(int errorNumber, String message) {

@@ -15,8 +15,8 @@ import java.util.function.UnaryOperator;
 
 /** One run of a router: the production core on a simulated thread. */
 final class SimulatedRouter {
-    private static final int MAX_CONNECTIONS = 100;
-    private static final long MEMORY_LIMIT_BYTES = 64 << 20;
+    static final int MAX_CONNECTIONS = 100;
+    static final long MEMORY_LIMIT_BYTES = 64 << 20;
 
     private final String name;
     private final RoutedCluster cluster;
