@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.sql.session.RegistrationKiller;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -466,15 +467,23 @@ class SessionMoveFaultTest {
 
     @Test
     void killQueryDoesNotInterruptARequestAgainAfterItsCommit() {
+        assertSingleInterruption("INSERT INTO audit VALUES (1)");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "kill_query_repeats_after_explicit_commit", message = "the update.*but was: 1317")
+    void killQueryDoesNotInterruptARequestAgainAfterAnExplicitCommit() {
+        assertSingleInterruption("BEGIN; INSERT INTO audit VALUES (1); COMMIT");
+    }
+
+    private void assertSingleInterruption(String transactionSql) {
         String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
         int nodeId = findClientNodeId();
         SimulatedClient operator = openClientOnAnotherNode(nodeId);
         router.executeRequest(operator, "CREATE TABLE test.audit (id INT PRIMARY KEY)");
         router.executeRequest(operator, "BEGIN; SELECT * FROM test.job FOR UPDATE");
         CompletableFuture<Response> request = ScriptedRouter.sendCommand(
-                client,
-                SimulatedClient.COM_QUERY,
-                "DO SLEEP(200); INSERT INTO audit VALUES (1); UPDATE job SET status = 2");
+                client, SimulatedClient.COM_QUERY, "DO SLEEP(200); " + transactionSql + "; UPDATE job SET status = 2");
         cluster.runFor(Duration.ofMillis(100));
 
         Runnable resume = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
