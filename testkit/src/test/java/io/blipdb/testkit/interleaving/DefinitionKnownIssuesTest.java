@@ -72,7 +72,7 @@ class DefinitionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "killed_alter_is_published", message = "the error of the killed statement.*but was: 0")
+    @ExpectedFailure(issue = "killed_alter_is_published", message = "the killed statement has ended")
     void killCancelsAChangeThatWaitsForOtherDdl() {
         SimulatedConnection client = cluster.openConnection(0);
         SimulatedConnection dropper = cluster.openConnection(0);
@@ -88,11 +88,15 @@ class DefinitionKnownIssuesTest {
         // The waiters are the DROP, the session's publication and that of SchemaChangeRecovery.
         waitForLockWaiters(3);
 
-        cluster.executeScript(holder, "KILL QUERY " + connectionId + "; COMMIT");
+        cluster.executeStatement(holder, "KILL QUERY " + connectionId);
+        cluster.runUntil(change::isDone, Duration.ofSeconds(2));
+        boolean hasEndedBeforeCommit = change.isDone();
+        // After the COMMIT, the threads of a waiting cancellation and of the recovery's publication race.
+        cluster.executeStatement(holder, "COMMIT");
+        int errorNumber = cluster.awaitResult(change).errorNumber();
 
-        assertThat(cluster.awaitResult(change).errorNumber())
-                .as("the error of the killed statement")
-                .isEqualTo(1317);
+        assertThat(hasEndedBeforeCommit).as("the killed statement has ended").isTrue();
+        assertThat(errorNumber).as("the error of the killed statement").isEqualTo(1317);
     }
 
     /** Each batch takes virtual time, so a copy of these rows stays pending during the next steps of a test. */
