@@ -7,6 +7,8 @@ Without writes it commits; otherwise it can get 1213. At `READ COMMITTED` this n
 
 **Cause.** The statement is planned on its snapshot's catalog, so it locks and validates the former keyspace. `TransactionData.requireUnchanged` leaves the table's descriptor to the commit.
 
-**Open.** No fix was tried. The confirmation of a locking read would have to validate the descriptor.
+**Fix.** A statement that locks in a transaction validates its descriptors before and after its request, and restarts on a newer snapshot if one has changed.
 
-**Test.** An expected failure in `TableCopyLockTest`.
+**Test.** `TableCopyLockTest.lockExcludesTransactionWithSnapshotBeforeCopy` and `lockExcludesReaderWithSnapshotBeforeCopy`.
+
+**Cost.** The replay after a schema change comes at the next locking statement on that table instead of at the commit, and so also for a transaction that never writes.

@@ -1,4 +1,4 @@
-# Workers of an indexed queue deadlock (open)
+# Workers of an indexed queue deadlock
 
 **Found by** an independent test of the insert locks. A second test found the cause.
 
@@ -9,6 +9,6 @@ once 133 times for 213 jobs. Release 0.2.0 did in 4 of 4 runs, and MySQL not in 
 takes its locks in key order, and then waits for the range too. The first worker gets the range, executes again, and needs the row. InnoDB locks the index entry before the row.
 [The release of obsolete locks](bug-queue-workers-deadlock.md) does not apply to a read that locks a range.
 
-**Open.** No fix was tried.
+**Fix.** The first worker releases its [provisional locks](bug-later-queue-read-deadlocks.md), and so the range, before it waits for the row.
 
 **Test.** `QueueWorkerLockTest.workersOfAnIndexedQueueDoNotDeadlock`.

@@ -6,6 +6,9 @@
 
 **Cause.** A statement keeps the locks of its discarded executions, because the lock table can only release all locks of a transaction.
 
-**Open.** No fix was tried. It needs a log command that releases single locks.
+**Fix.** From cluster version 4, a request lists the locks that only discarded executions of its statement have taken. When it first waits, or ends without a wait, the lock table releases
+those that cover no lock that the request has passed.
 
-**Test.** An expected failure in `QueueWorkerLockTest`.
+**Test.** `QueueWorkerLockTest`. `UpsertLockTest` shows a deadlock of upserts that had the same cause.
+
+**Cost.** A new type of lock command, and no further round. A statement keeps such locks if it causes a replay, streams its result, or exceeds 10,000 locks.

@@ -7,6 +7,6 @@ MySQL 8.4 has no deadlock. Under load, first reads deadlocked 14 times for 4,127
 
 **Cause.** `awaitInserts` precedes the release of obsolete locks in `TransactionLocks`.
 
-**Open.** No fix was tried.
+**Fix.** The wait for an insert releases the statement's [provisional locks](bug-later-queue-read-deadlocks.md).
 
-**Test.** An expected failure in `LockConflictKnownIssuesTest`.
+**Test.** `QueueWorkerLockTest.inserterLocksTheFinishedJobOfAWaitingQueueRead`.

@@ -7,6 +7,7 @@ That happened 14 times for 1,666 jobs, without faults. MySQL 8.4 lets it commit.
 
 **Cause.** The scanned range is certified but not locked, like [an absent key](bug-read-committed-lock-fails-for-new-row.md).
 
-**Open.** No fix was tried.
+**Open.** No fix was tried, because both known ones break a guarantee. A lock on the range would block inserts at this level. Omitting its certification
+[allowed write skew among locking reads](locks-in-the-log.md#what-failed).
 
 **Test.** An expected failure in `QueueWorkerLockTest`.

@@ -6,6 +6,9 @@
 
 **Cause.** `IndexScan.readPoint` [certifies](locks-in-the-log.md) the absent key without locking it. The second read needs a newer snapshot, on which the first would have had another result.
 
-**Not fixed.** No fix has been tried. `SKIP LOCKED` could omit the certification, as its scans do. For other locking reads that would allow write skew.
+**Fix.** `SKIP LOCKED` no longer certifies an absent key, like its scans.
 
-**Test.** `LockConflictKnownIssuesTest.readCommittedLocksARowThatWasAbsentAtAnEarlierRead`.
+**Remains.** Other locking reads, for which no answer keeps all guarantees. The insert must not wait at this level. Returning the row is then a phantom among locking reads,
+which the [isolation levels](../docs/guarantees.md#isolation-levels) exclude, and omitting it misses an acknowledged commit.
+
+**Test.** `QueueWorkerLockTest.skipLockedReturnsAJobThatWasAbsentAtAnEarlierRead`, and the expected failure `LockConflictKnownIssuesTest.readCommittedLocksARowThatWasAbsentAtAnEarlierRead`.

@@ -7,6 +7,6 @@ Transactions of one row got it 3 times in 491, beside 17 copies.
 
 **Cause.** The write gets all its locks in the former keyspace, and keeps them while it executes again and waits in the new one.
 
-**Open.** No fix was tried. Like [the deadlock of queue workers](bug-later-queue-read-deadlocks.md), it needs a release of the locks of discarded executions.
+**Fix.** A statement releases its [provisional locks](bug-later-queue-read-deadlocks.md) when it finds its definitions outdated.
 
-**Test.** An expected failure in `TableCopyLockTest`.
+**Test.** `TableCopyLockTest.writeQueuedAcrossCopyDoesNotDeadlock`.

@@ -160,7 +160,7 @@ public interface Transaction extends AutoCloseable {
         requireUnchanged(key, ColumnMask.ALL);
     }
 
-    /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. Outside the catalog, the statement's confirmation checks it too. */
+    /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. The statement's confirmation checks it too, in the catalog only if it claims a lock. */
     void requireUnchanged(byte[] key, long columnMask);
 
     /** Restarts the statement on a newer snapshot if {@code key} has changed, and otherwise requires it unchanged. */

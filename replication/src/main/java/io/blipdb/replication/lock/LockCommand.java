@@ -12,6 +12,16 @@ sealed interface LockCommand {
         return List.of();
     }
 
+    /** See {@link Acquire}. */
+    default List<Access> provisionalLocks() {
+        return List.of();
+    }
+
+    /** Returns whether the transaction may give up locks with this command. */
+    default boolean releasesLocks() {
+        return this instanceof Release || !provisionalLocks().isEmpty();
+    }
+
     /** A command that the table answers, at once or after a wait. */
     sealed interface Request extends LockCommand {
         long requestId();
@@ -21,9 +31,21 @@ sealed interface LockCommand {
      * Queues for each of {@code locks} in turn, and replaces an earlier wait of the transaction.
      *
      * @param isInstant whether to release everything once the last lock is granted, which only waits for the holders
+     * @param provisionalLocks held locks that are released when the request first waits, or ends without a wait, unless
+     *     they cover one of the {@code locks} that it has passed by then; empty before cluster version 4
      */
-    record Acquire(long transactionId, long requestId, OwnerIdentity identity, boolean isInstant, List<Access> locks)
-            implements Request {}
+    record Acquire(
+            long transactionId,
+            long requestId,
+            OwnerIdentity identity,
+            boolean isInstant,
+            List<Access> locks,
+            List<Access> provisionalLocks)
+            implements Request {
+        Acquire(long transactionId, long requestId, OwnerIdentity identity, boolean isInstant, List<Access> locks) {
+            this(transactionId, requestId, identity, isInstant, locks, List.of());
+        }
+    }
 
     /**
      * Takes the first {@code maxCount} of {@code locks} that need no wait, and with which no commit after

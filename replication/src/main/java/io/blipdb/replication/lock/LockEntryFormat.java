@@ -23,6 +23,9 @@ public final class LockEntryFormat {
     private static final int PROBE = 6;
     private static final int EXPIRE = 7;
 
+    /** An {@link Acquire} that is followed by its provisional locks. It needs cluster version 4. */
+    private static final int REACQUIRE = 8;
+
     /** Added to the type of a request whose identity is followed by its stream. It needs cluster version 4. */
     private static final int STREAM_FLAG = 0x40;
 
@@ -54,8 +57,12 @@ public final class LockEntryFormat {
     private static void writeCommand(BinaryWriter writer, LockCommand command) {
         switch (command) {
             case Acquire request -> {
-                writeRequestHeader(writer, ACQUIRE, request.requestId(), request.identity());
+                int type = request.releasesLocks() ? REACQUIRE : ACQUIRE;
+                writeRequestHeader(writer, type, request.requestId(), request.identity());
                 writeLocks(writer.writeBoolean(request.isInstant()), request.locks());
+                if (type == REACQUIRE) {
+                    writeLocks(writer, request.provisionalLocks());
+                }
             }
             case TryAcquire request -> {
                 writeRequestHeader(writer, TRY_ACQUIRE, request.requestId(), request.identity());
@@ -88,13 +95,14 @@ public final class LockEntryFormat {
     private static LockCommand readCommand(BinaryReader reader, long transactionId) {
         int type = reader.readByte();
         return switch (type) {
-            case ACQUIRE, ACQUIRE | STREAM_FLAG ->
+            case ACQUIRE, ACQUIRE | STREAM_FLAG, REACQUIRE, REACQUIRE | STREAM_FLAG ->
                 new Acquire(
                         transactionId,
                         reader.readVarint(),
                         readIdentity(reader, type),
                         reader.readBoolean(),
-                        readLocks(reader));
+                        readLocks(reader),
+                        (type & ~STREAM_FLAG) == REACQUIRE ? readLocks(reader) : List.of());
             case TRY_ACQUIRE, TRY_ACQUIRE | STREAM_FLAG ->
                 new TryAcquire(
                         transactionId,

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,17 @@ public final class LockManager {
      */
     public @Nullable CompletableFuture<@Nullable Void> acquireLocks(
             LockOwner owner, List<Access> locks, List<Access> keys, LockPurpose purpose, long timeoutNanos) {
+        return acquireLocks(owner, locks, keys, List.of(), purpose, timeoutNanos);
+    }
+
+    /** See {@link LockCommand.Acquire} for {@code provisionalLocks}. They stay if they do not fit in the request. */
+    public @Nullable CompletableFuture<@Nullable Void> acquireLocks(
+            LockOwner owner,
+            List<Access> locks,
+            List<Access> keys,
+            List<Access> provisionalLocks,
+            LockPurpose purpose,
+            long timeoutNanos) {
         if (owner.hasSentCommand) {
             synchronized (this) {
                 if (locks.stream().allMatch(lock -> isHeld(owner, lock))) {
@@ -155,12 +167,35 @@ public final class LockManager {
             }
         }
         boolean isInstant = purpose == LockPurpose.INSTANT;
+        List<Access> fittingLocks = provisionalLocks.isEmpty()
+                        || LockSets.fitsRequest(Stream.concat(locks.stream(), provisionalLocks.stream())
+                                .toList())
+                ? provisionalLocks
+                : List.of();
         return sendRequest(
                 owner,
                 keys,
-                id -> new LockCommand.Acquire(owner.id, id, owner.identity, isInstant, locks),
+                id -> new LockCommand.Acquire(owner.id, id, owner.identity, isInstant, locks, fittingLocks),
                 purpose,
                 timeoutNanos);
+    }
+
+    /** Returns those of {@code locks} that {@code owner} lacks, whether or not a pending release takes effect. */
+    public List<Access> listNewLocks(LockOwner owner, List<Access> locks) {
+        return owner.hasSentCommand
+                ? locks.stream().filter(lock -> !table.isHeld(owner.id, lock)).toList()
+                : locks;
+    }
+
+    /** Releases as many of {@code locks} as fit in a request. It needs cluster version 4. */
+    public CompletableFuture<@Nullable Void> releaseProvisionalLocks(LockOwner owner, List<Access> locks) {
+        List<Access> fittingLocks = LockSets.takeRequest(locks);
+        return sendRequest(
+                owner,
+                List.of(),
+                id -> new LockCommand.Acquire(owner.id, id, owner.identity, false, List.of(), fittingLocks),
+                LockPurpose.PROGRESS,
+                Long.MAX_VALUE);
     }
 
     /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */

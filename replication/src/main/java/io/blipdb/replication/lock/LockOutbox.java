@@ -3,6 +3,7 @@ package io.blipdb.replication.lock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
 import io.blipdb.group.Group;
 import io.blipdb.replication.certification.Access;
 import java.util.ArrayDeque;
@@ -90,7 +91,8 @@ public final class LockOutbox {
         long weightBytes = 0;
         for (int index = 0; index < commands.size(); index++) {
             long commandBytes = 0;
-            for (Access lock : commands.get(index).locks()) {
+            LockCommand command = commands.get(index);
+            for (Access lock : Iterables.concat(command.locks(), command.provisionalLocks())) {
                 commandBytes += lock.getWeightBytes();
             }
             if (index - startIndex == MAX_COMMANDS_PER_ENTRY

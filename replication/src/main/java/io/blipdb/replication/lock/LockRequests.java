@@ -139,7 +139,7 @@ final class LockRequests {
             pendingMaintenanceCount--;
             return;
         }
-        if (command instanceof LockCommand.Release) {
+        if (command.releasesLocks()) {
             owner.pendingReleaseCount.decrementAndGet();
         }
         if (--owner.pendingCommandCount == 0 && owner.isEnded) {
@@ -311,7 +311,7 @@ final class LockRequests {
             owners.put(owner.id, owner);
         }
         owner.pendingCommandCount++;
-        if (command instanceof LockCommand.Release) {
+        if (command.releasesLocks()) {
             owner.pendingReleaseCount.incrementAndGet();
         }
         sender.accept(command);

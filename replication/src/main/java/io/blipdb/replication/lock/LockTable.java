@@ -94,13 +94,16 @@ final class LockTable {
 
     /** Returns whether one lock of the transaction covers {@code access}. */
     boolean isHeld(long transactionId, Access access) {
-        Access firstKey =
-                access.end() == null ? access : Access.ofKey(access.kind(), access.key(), access.columnMask());
-        return queues.hasLock(
-                firstKey,
-                lock -> lock.holder.transactionId == transactionId
-                        && lock.isGranted
-                        && LockSets.covers(lock.access, access));
+        return queues.hasLock(getFirstKey(access), lock -> isCoveringLock(lock, transactionId, access));
+    }
+
+    private static Access getFirstKey(Access access) {
+        return access.end() == null ? access : Access.ofKey(access.kind(), access.key(), access.columnMask());
+    }
+
+    /** {@code lock} contains the first key of {@code access}. */
+    private static boolean isCoveringLock(Lock lock, long transactionId, Access access) {
+        return lock.holder.transactionId == transactionId && lock.isGranted && LockSets.covers(lock.access, access);
     }
 
     /** Returns the index of the locks, to test and prepare a search. */
@@ -291,7 +294,7 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        acquireEach(holder, fitToCapacity(holder, request.locks()));
+        acquireEach(holder, fitToCapacity(holder, request.locks()), request.provisionalLocks());
     }
 
     private List<Access> fitToCapacity(LockHolder holder, List<Access> requestedLocks) {
@@ -314,10 +317,11 @@ final class LockTable {
                 : LockCapacity.hasRoomByCount(queues.getLockCount(), holder, addedLocks.size());
     }
 
-    private void acquireEach(LockHolder holder, List<Access> locks) {
+    private void acquireEach(LockHolder holder, List<Access> locks, List<Access> provisionalLocks) {
         for (int index = 0; index < locks.size(); index++) {
             if (!tryAcquireLock(holder, locks.get(index)) && !enqueueLock(holder, locks.get(index))) {
                 setRemainingLocks(holder, locks.subList(index + 1, locks.size()));
+                releaseProvisionalLocks(holder, provisionalLocks, locks.subList(0, index));
                 if (isDeadlocked(holder)) {
                     cancelWait(holder);
                     listener.onEvent(
@@ -332,11 +336,30 @@ final class LockTable {
             }
         }
         setRemainingLocks(holder, List.of());
+        releaseProvisionalLocks(holder, provisionalLocks, locks);
         holder.grantSeqno = seqno;
         if (holder.isInstant) {
             removeHolder(holder);
         }
         listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
+    }
+
+    /** Releases those of {@code provisionalLocks} that cover none of {@code keptLocks}. */
+    private void releaseProvisionalLocks(LockHolder holder, List<Access> provisionalLocks, List<Access> keptLocks) {
+        if (provisionalLocks.isEmpty()) {
+            return;
+        }
+        Set<Access> releasedLocks = new HashSet<>(provisionalLocks);
+        for (Access kept : keptLocks) {
+            queues.forEachLock(getFirstKey(kept), lock -> {
+                if (isCoveringLock(lock, holder.transactionId, kept)) {
+                    releasedLocks.remove(lock.access);
+                }
+            });
+        }
+        Predicate<Lock> isReleased = lock -> releasedLocks.contains(lock.access);
+        holder.grantedLocks.stream().filter(isReleased).forEach(this::removeLock);
+        holder.grantedLocks.removeIf(isReleased);
     }
 
     List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
@@ -543,7 +566,7 @@ final class LockTable {
         for (Lock lock = grantCandidates.pollFirst(); lock != null; lock = grantCandidates.pollFirst()) {
             if (lock.equals(lock.holder.awaitedLock) && !isBlocked(lock)) {
                 grantAwaitedLock(lock);
-                acquireEach(lock.holder, lock.holder.remainingLocks);
+                acquireEach(lock.holder, lock.holder.remainingLocks, List.of());
             }
         }
     }

@@ -373,7 +373,7 @@ public final class ReplicatedTransaction implements Transaction {
         if (services.appliedState().getWindow().hasConflict(read, getSnapshotSeqno())) {
             throw getData().restartOnLatestSnapshot();
         }
-        requireUnchanged(key);
+        getData().recordRead(key, AccessKind.READ, ColumnMask.ALL);
     }
 
     @Override

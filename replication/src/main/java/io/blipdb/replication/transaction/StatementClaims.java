@@ -41,6 +41,9 @@ final class StatementClaims {
     /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
     final List<Access> currentReads = new ArrayList<>();
 
+    /** The catalog records that define the keys of the other claims. Alone they need no confirmation. */
+    final List<Access> definitionReads = new ArrayList<>();
+
     /** The rows that the statement has scanned or locked for a read. */
     long rowCount;
 
@@ -94,6 +97,12 @@ final class StatementClaims {
             List<Access> covering = LockSets.coverAccesses(currentReads);
             currentReads.clear();
             covering.forEach(lock -> currentReads.add(lock.toRead()));
+        }
+    }
+
+    void addDefinitionRead(Access read) {
+        if (!definitionReads.contains(read)) {
+            definitionReads.add(read);
         }
     }
 
@@ -153,6 +162,7 @@ final class StatementClaims {
             immediateLocks.clear();
             currentReads.clear();
         }
+        definitionReads.clear();
         rowCount = 0;
         skipsLockedRows = false;
         request = null;

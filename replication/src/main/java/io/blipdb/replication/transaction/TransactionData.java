@@ -113,9 +113,11 @@ final class TransactionData implements TransactionLocks.Statement {
 
     void requireUnchanged(byte[] key, long columnMask) {
         recordRead(key, AccessKind.READ, columnMask);
-        // A schema change is left to the commit, so that it does not restart every open writer's next statement.
+        Access read = Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE);
         if (Keys.getKeyspaceId(key) != Keys.CATALOG_KEYSPACE_ID) {
-            locks.claimCurrentRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+            locks.claimCurrentRead(read);
+        } else if (locks.excludesReaders()) {
+            locks.getClaims().addDefinitionRead(read);
         }
     }
 

@@ -96,6 +96,12 @@ final class TransactionLocks {
     /** Whether every lock of the transaction is from an unconfirmed execution of this statement, unknown to the client. */
     private boolean holdsOnlyUnconfirmedLocks;
 
+    /**
+     * The locks that the unconfirmed executions of this statement have requested and the transaction did not hold. If it kept
+     * them while it waits, it would lock out of key order. Empty before cluster version 4.
+     */
+    private List<Access> provisionalLocks = List.of();
+
     private int staleExecutionCount;
     private int insertWaitCount;
     private long statementStartSeqno;
@@ -123,6 +129,7 @@ final class TransactionLocks {
         restartAllowed = true;
         hasAwaitedHolders = false;
         holdsOnlyUnconfirmedLocks = false;
+        provisionalLocks = List.of();
         followsLogRound = false;
         staleExecutionCount = 0;
         insertWaitCount = 0;
@@ -252,6 +259,7 @@ final class TransactionLocks {
             streamsEarlierSnapshot = true;
         }
         restartAllowed = false;
+        provisionalLocks = List.of();
     }
 
     /** See {@link io.blipdb.replication.Transaction#confirmStatement}. */
@@ -270,7 +278,21 @@ final class TransactionLocks {
         isConfirming = true;
         holdsOnlyUnconfirmedLocks |= !settings.getLockOwner().hasSentCommand();
         var confirmation = new Confirmation(isExecuting);
-        return confirmation.awaitInserts(confirmation::awaitFormerLocks);
+        return hasOutdatedDefinition()
+                ? confirmation.restartOnLatestDefinitions()
+                : confirmation.awaitInserts(confirmation::awaitFormerLocks);
+    }
+
+    /** Returns whether the claims may be in keyspaces that later statements no longer lock or write. */
+    private boolean hasOutdatedDefinition() {
+        for (Access read : claims.definitionReads) {
+            if (services.appliedState()
+                    .getWindow()
+                    .hasConflict(read, snapshot.getCurrent().getSeqno())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the current statement's locking reads, and its writes with them, exclude across nodes. */
@@ -476,7 +498,7 @@ final class TransactionLocks {
             List<Access> locks = inserts.stream()
                     .map(insert -> InsertLocks.createWaitOnlyLock(insert.key()))
                     .toList();
-            return acquireLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
+            return replaceLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
                 throw statement.restartOnLatestSnapshot();
             });
         }
@@ -496,7 +518,7 @@ final class TransactionLocks {
             List<Access> locks = LockSets.coverAccesses(conflicts).stream()
                     .map(this::preferWaitOnlyLock)
                     .toList();
-            return acquireLocks(locks, List.of(), purpose, () -> {
+            return replaceLocks(locks, List.of(), purpose, () -> {
                 if (!conflicts.isEmpty() && isOnlyStatement && restartAllowed) {
                     throw statement.restartOnLatestSnapshot();
                 }
@@ -536,13 +558,17 @@ final class TransactionLocks {
             List<Access> missing = manager.omitHeld(owner, accesses, purpose);
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
+            if (excludes && hasInsertLocks() && missing.size() == accesses.size()) {
+                return replaceLocks(locks, keys, purpose, this::lockRemainingClaims);
+            }
             TransactionSnapshot.Step acquisition = () -> acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
             return continueAfter(holdsObsoleteLocks(accesses) ? manager.releaseLocks(owner) : null, acquisition);
         }
 
         /**
          * Returns whether a query needs none of the rows that its discarded executions have locked. It would hold them
-         * while it waits for others, in any key order, so two readers of a queue's first row could deadlock.
+         * while it waits for others, in any key order, so two readers of a queue's first row could deadlock. This
+         * serves the requests that cannot use {@link #replaceLocks}.
          *
          * @param accesses all that the query needs, including those whose locks it already holds
          */
@@ -637,12 +663,15 @@ final class TransactionLocks {
 
         @SuppressWarnings("ReferenceEquality")
         private CompletableFuture<@Nullable Void> validateClaims() {
+            if (hasOutdatedDefinition()) {
+                return restartOnLatestDefinitions();
+            }
             if (snapshot.isUnverified() && (claims.skipsLockedRows || isExecuting)) {
                 throw statement.restartOnLatestSnapshot();
             }
             List<Access> accesses = snapshot.isUnverified()
                     ? statement.getAccesses()
-                    : concat(concat(reads, claims.writtenKeys), claims.currentReads);
+                    : concat(concat(reads, claims.writtenKeys), concat(claims.currentReads, claims.definitionReads));
             CompletableFuture<Boolean> check = snapshot.checkCurrent(accesses);
             if (check == TransactionSnapshot.CURRENT) {
                 return completeConfirmation();
@@ -655,7 +684,17 @@ final class TransactionLocks {
             });
         }
 
+        /** The restart may become a replay, which would keep the provisional locks in the former keyspaces. */
+        CompletableFuture<@Nullable Void> restartOnLatestDefinitions() {
+            List<Access> locks = provisionalLocks;
+            provisionalLocks = List.of();
+            return continueAfter(locks.isEmpty() ? null : manager.releaseProvisionalLocks(owner, locks), () -> {
+                throw restartStaleStatement();
+            });
+        }
+
         private CompletableFuture<@Nullable Void> completeConfirmation() {
+            provisionalLocks = List.of();
             holdsOnlyUnconfirmedLocks = false;
             if (promisesReads && manager.isReplicated()) {
                 claims.recordPromise();
@@ -664,8 +703,31 @@ final class TransactionLocks {
             return ReplicatedTransaction.COMPLETED;
         }
 
+        /** Acquires {@code locks} instead of the provisional ones, which an unfinished execution may yet need. */
+        private CompletableFuture<@Nullable Void> replaceLocks(
+                List<Access> locks, List<Access> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
+            List<Access> heldLocks = provisionalLocks.isEmpty()
+                    ? provisionalLocks
+                    : provisionalLocks.stream()
+                            .filter(lock -> manager.getAvailability(owner, lock) == Availability.HELD)
+                            .toList();
+            provisionalLocks = purpose == LockPurpose.EXCLUSION
+                    ? concat(heldLocks, manager.listNewLocks(owner, locks))
+                    : heldLocks;
+            return acquireLocks(locks, keys, isExecuting ? List.of() : heldLocks, purpose, nextStep);
+        }
+
         private CompletableFuture<@Nullable Void> acquireLocks(
                 List<Access> locks, List<Access> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
+            return acquireLocks(locks, keys, List.of(), purpose, nextStep);
+        }
+
+        private CompletableFuture<@Nullable Void> acquireLocks(
+                List<Access> locks,
+                List<Access> keys,
+                List<Access> replacedLocks,
+                LockPurpose purpose,
+                TransactionSnapshot.Step nextStep) {
             if (!locks.isEmpty()
                     && settings.getStatementKind() == StatementKind.BACKGROUND
                     && settings.getLockWaitTimeoutNanos() == 0) {
@@ -673,7 +735,8 @@ final class TransactionLocks {
             }
             CompletableFuture<@Nullable Void> wait = locks.isEmpty()
                     ? null
-                    : manager.acquireLocks(owner, locks, keys, purpose, settings.getLockWaitTimeoutNanos());
+                    : manager.acquireLocks(
+                            owner, locks, keys, replacedLocks, purpose, settings.getLockWaitTimeoutNanos());
             hasBarrier |= wait != null && manager.isReplicated();
             return continueAfter(wait == null ? null : snapshot.recordBarrier(wait), nextStep);
         }

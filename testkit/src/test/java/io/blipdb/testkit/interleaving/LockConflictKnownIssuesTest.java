@@ -60,34 +60,6 @@ class LockConflictKnownIssuesTest {
         assertNoErrors(List.of(update, deletion));
     }
 
-    /** The third upsert has queued for the unique key, and the last, which already sees the row, for the row. */
-    @Test
-    @ExpectedFailure(issue = "writes_deadlock_unlike_innodb", message = "the errors.*1213")
-    void upsertsCreateAndUpdateOneUniqueKey() {
-        String upsert = "INSERT INTO visit VALUES (%d, 7, 1) ON DUPLICATE KEY UPDATE total = total + 1";
-        SimulatedConnection third = cluster.openConnection(2);
-        cluster.executeStatement(first, "CREATE TABLE visit (id INT PRIMARY KEY, page INT UNIQUE, total INT)");
-        cluster.executeScript(first, "BEGIN; " + upsert.formatted(1));
-        cluster.executeStatement(second, "BEGIN");
-        cluster.executeScript(third, "USE shop; BEGIN");
-        CompletableFuture<Response> secondUpsert = startStatement(second, upsert.formatted(2));
-        CompletableFuture<Response> thirdUpsert = startStatement(third, upsert.formatted(3));
-        cluster.executeStatement(first, "COMMIT");
-        cluster.awaitResult(secondUpsert);
-        cluster.executeStatement(first, "BEGIN");
-        CompletableFuture<Response> lastUpsert = startStatement(first, upsert.formatted(4));
-
-        commitAfter(second, secondUpsert);
-        cluster.waitUntil(() -> thirdUpsert.isDone() || lastUpsert.isDone());
-        if (thirdUpsert.isDone()) {
-            commitAfter(third, thirdUpsert);
-        } else {
-            commitAfter(first, lastUpsert);
-        }
-
-        assertNoErrors(List.of(secondUpsert, thirdUpsert, lastUpsert));
-    }
-
     @Test
     @ExpectedFailure(issue = "kill_query_in_replay_rolls_back", message = "the killed statement.*but was: 1213")
     void killQueryDuringAReplayFailsOnlyItsStatement() {
@@ -114,7 +86,7 @@ class LockConflictKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "read_committed_lock_fails_for_new_row", message = "the errors.*1213")
     void readCommittedLocksARowThatWasAbsentAtAnEarlierRead() {
-        String query = "SELECT id FROM event WHERE id = 15 FOR UPDATE SKIP LOCKED";
+        String query = "SELECT id FROM event WHERE id = 15 FOR UPDATE";
         cluster.executeScript(first, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + query);
         cluster.executeStatement(second, "INSERT INTO event VALUES (15, 0)");
 
@@ -173,21 +145,6 @@ class LockConflictKnownIssuesTest {
         cluster.executeStatement(first, "LOCK TABLES event WRITE, ticket READ");
 
         assertNoErrors(List.of(startStatement(first, "UPDATE event SET price = 1")));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "queue_read_deadlocks_behind_insert", message = "the errors.*1213")
-    void inserterLocksTheFinishedJobOfAWaitingQueueRead() {
-        SimulatedConnection inserter = cluster.openConnection(2);
-        cluster.executeScript(first, "BEGIN; UPDATE event SET price = 1 WHERE id = 10");
-        cluster.executeScript(second, "SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
-        CompletableFuture<Response> read =
-                startStatement(second, "SELECT id FROM event WHERE price = 0 ORDER BY id LIMIT 1 FOR UPDATE");
-        cluster.executeScript(inserter, "USE shop; BEGIN; INSERT INTO event VALUES (5, 0)");
-        cluster.executeStatement(first, "COMMIT");
-        cluster.runUntil(read::isDone, RESPONSE_TIMEOUT);
-
-        assertNoErrors(List.of(startStatement(inserter, "SELECT id FROM event WHERE id = 10 FOR UPDATE")));
     }
 
     /** Returns once {@code sql} has ended or waits for a lock. */

@@ -38,7 +38,6 @@ class QueueWorkerLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "later_queue_read_deadlocks", message = "the errors.*1213")
     void workersWithEarlierLocksDoNotDeadlock() {
         SimulatedConnection first = beginTransaction(0);
         SimulatedConnection second = beginTransaction(1);
@@ -64,7 +63,6 @@ class QueueWorkerLockTest {
     /** {@code first} gets the index range and then needs job 1. {@code second} holds job 1 and waits for that range. */
     @ParameterizedTest
     @ValueSource(strings = {"REPEATABLE-READ", "SERIALIZABLE"})
-    @ExpectedFailure(issue = "indexed_queue_read_deadlocks", message = "the errors.*1213")
     void workersOfAnIndexedQueueDoNotDeadlock(String isolationLevel) {
         SimulatedConnection producer = cluster.openConnection(1);
         cluster.executeScript(
@@ -80,6 +78,57 @@ class QueueWorkerLockTest {
         cluster.executeStatement(laterProducer, "COMMIT");
 
         assertReadsSucceed(first, firstRead, second, secondRead);
+    }
+
+    @Test
+    void inserterLocksTheFinishedJobOfAWaitingQueueRead() {
+        SimulatedConnection holder = beginTransaction(0);
+        SimulatedConnection inserter = beginTransaction(2);
+        cluster.executeStatement(holder, "UPDATE job SET done = 1 WHERE id = 5");
+        CompletableFuture<Response> read = startRead(beginTransaction(1));
+        cluster.executeStatement(inserter, "INSERT INTO job VALUES (4, 0)");
+        cluster.executeStatement(holder, "COMMIT");
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+
+        assertThat(cluster.executeStatement(inserter, "SELECT id FROM job WHERE id = 5 FOR UPDATE")
+                        .listKeys())
+                .containsExactly("5");
+    }
+
+    /** The worker gets jobs 5 and 6, and then needs jobs 4 and 6. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM job WHERE done = 0 ORDER BY id LIMIT 2 FOR UPDATE",
+                "UPDATE job SET done = 1 WHERE done = 0 ORDER BY id LIMIT 2"
+            })
+    void workerWaitsWithoutItsHigherJob(String sql) {
+        SimulatedConnection upperHolder = beginTransaction(0);
+        SimulatedConnection worker = beginTransaction(1);
+        SimulatedConnection lowerHolder = beginTransaction(2);
+        cluster.executeStatement(upperHolder, "UPDATE job SET done = 1 WHERE id = 5");
+        cluster.executeStatement(worker, "SELECT id FROM job WHERE id = 6 FOR SHARE");
+        CompletableFuture<Response> response = worker.submitStatement(sql);
+        cluster.runUntil(response::isDone, Duration.ofMillis(100));
+        cluster.executeScript(lowerHolder, "INSERT INTO job VALUES (4, 0); COMMIT; BEGIN; " + LOCKING_READ);
+        cluster.executeScript(upperHolder, "COMMIT; BEGIN");
+        cluster.runUntil(response::isDone, Duration.ofMillis(100));
+
+        assertNowaitError(lowerHolder, "UPDATE", 3572);
+        assertNowaitError(lowerHolder, "SHARE", 0);
+        cluster.executeStatement(lowerHolder, "COMMIT");
+        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
+        assertNowaitError(upperHolder, "SHARE", 3572);
+    }
+
+    @Test
+    void skipLockedReturnsAJobThatWasAbsentAtAnEarlierRead() {
+        String query = "SELECT id FROM job WHERE id = 4 FOR UPDATE SKIP LOCKED";
+        SimulatedConnection worker = beginTransaction(0);
+        cluster.executeStatement(worker, query);
+        cluster.executeScript(beginTransaction(1), "INSERT INTO job VALUES (4, 0); COMMIT");
+
+        assertThat(cluster.executeStatement(worker, query).listKeys()).containsExactly("4");
     }
 
     @Test
@@ -115,6 +164,13 @@ class QueueWorkerLockTest {
         assertThat(cluster.awaitResult(holder.submitStatement("SELECT id FROM job WHERE id = 6 FOR UPDATE NOWAIT"))
                         .errorNumber())
                 .isEqualTo(3572);
+    }
+
+    private void assertNowaitError(SimulatedConnection connection, String lockMode, int expectedError) {
+        String query = "SELECT id FROM job WHERE id = 6 FOR %s NOWAIT".formatted(lockMode);
+        assertThat(cluster.awaitResult(connection.submitStatement(query)).errorNumber())
+                .as(query)
+                .isEqualTo(expectedError);
     }
 
     /** {@code first} gets job 5 and then waits for job 4. {@code second} gets job 4 once it is done, and needs job 5. */

@@ -132,7 +132,6 @@ class TableCopyLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "earlier_snapshot_locks_replaced_table", message = "the error of the waiter.*but was: 0")
     void lockExcludesTransactionWithSnapshotBeforeCopy() {
         cluster.executeStatement(waiter, "SELECT paid FROM t WHERE id = 8 FOR UPDATE");
         alterTable(COPY_ACTION);
@@ -163,7 +162,6 @@ class TableCopyLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "write_queued_across_copy_deadlocks", message = "the error of the waiter.*but was: 1213")
     void writeQueuedAcrossCopyDoesNotDeadlock() {
         SimulatedConnection writer = cluster.openConnection(2);
         cluster.executeStatement(holder, LOCKING_READ);
@@ -176,6 +174,18 @@ class TableCopyLockTest {
         cluster.runUntil(write::isDone, Duration.ofSeconds(1));
 
         assertWaiterError("SELECT paid FROM t WHERE id = 9 FOR UPDATE", 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1205", "NOWAIT, 3572", "SKIP LOCKED, 0"})
+    void lockExcludesReaderWithSnapshotBeforeCopy(String waitOption, int expectedError) {
+        cluster.executeStatement(waiter, "SELECT paid FROM t WHERE id = 8");
+        alterTable(COPY_ACTION);
+        cluster.executeStatement(holder, LOCKING_READ);
+
+        assertWaiterError("SELECT id INTO @id FROM t WHERE id = 7 FOR UPDATE " + waitOption, expectedError);
+        assertThat(cluster.executeStatement(waiter, "SELECT @id IS NULL").listKeys())
+                .containsExactly("1");
     }
 
     private void alterTable(String action) {

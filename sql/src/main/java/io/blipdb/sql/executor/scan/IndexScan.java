@@ -98,8 +98,11 @@ public record IndexScan(
             StatementContext context,
             RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
+        // As in a scan, SKIP LOCKED does not state that an omitted row is absent.
+        LockMode absentKeyMode =
+                access.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? LockMode.PLAIN : LockMode.CERTIFIED_AFTER_INSERTS;
         LockMode mode = omitsGapLocks(transaction) && transaction.getUncertified(key) == null
-                ? LockMode.CERTIFIED_AFTER_INSERTS
+                ? absentKeyMode
                 : access.lockMode();
         byte[] value = transaction.get(key, getEntryMask(), mode, access.waitPolicy());
         return value == null
