@@ -6,6 +6,6 @@
 
 **Cause.** The interrupted function returns 1, as in MySQL. In a replay, `SessionView.sleep` always reports a complete wait, so the response differs.
 
-**Not fixed.** No fix has been tried. From cluster version 4, the result could be one of the `StatementInputs`.
+**Fix.** From cluster version 4, the result of `SLEEP` in a statement without tables is one of its `StatementInputs`. With tables, an interruption is an error, which the record already has.
 
-**Test.** `RouterKnownIssuesTest.transactionMovesAfterAnInterruptedSleep`.
+**Test.** `SessionMoveFaultTest.transactionMovesAfterAnInterruptedSleep`.

@@ -6,6 +6,11 @@
 
 **Cause.** `TransactionReplay.compareResponse` takes the interruption of a replayed statement for a changed response.
 
-**Open.** No fix was tried. The replay would have to finish before the interruption fails the client's statement.
+**Fix.** The `KILL` marks the client's statement, which fails with 1317 once the replay has finished. A `COMMIT` proceeds.
 
-**Test.** `LockConflictKnownIssuesTest.killQueryDuringAReplayFailsOnlyItsStatement`, an expected failure.
+**Still open** for a replay that takes more than another 2 s, such as one that waits for a lock. It is then interrupted as before: the original transaction no longer exists,
+and without a limit the `KILL` would have no effect for up to `innodb_lock_wait_timeout` for each statement.
+
+**Test.** `KillQueryTest.killQueryDuringAReplayFailsOnlyItsStatement`, and the expected failure `LockConflictKnownIssuesTest.killQueryDuringALongReplayFailsOnlyItsStatement`.
+
+**Cost.** A killed statement can end up to 2 s later.

@@ -8,6 +8,6 @@ With the router's memory for sessions exhausted, a session that was 64 to 128 Ki
 **Cause.** `RoutedSession.startRequest` holds a request above 1 MiB while a probe replays the transaction on another node, even if the session's own channel is healthy again.
 If `chargeMemory` ends that probe after the router has stopped reading from the client, nothing starts the request.
 
-**Open.** No fix was tried.
+**Fix.** The request waits only while its channel is failing. It starts when the channel recovers, or when the memory limit ends the probe.
 
-**Test.** Two expected failures in `LargeRequestKnownIssuesTest`.
+**Test.** `LargeRequestProbeTest`.

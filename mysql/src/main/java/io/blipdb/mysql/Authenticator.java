@@ -98,10 +98,18 @@ final class Authenticator {
         }
     }
 
+    /** Returns false unless {@code payload} is a router's request for a channel. */
+    boolean tryStartChannel(byte[] payload) {
+        if (options.routerAccess() == null || isEncrypted || !ChannelHandshake.isRequest(payload)) {
+            return false;
+        }
+        connection.expectPayload(_ -> {});
+        connection.startChannel(options.routerAccess());
+        return true;
+    }
+
     private void readHandshakeResponse(byte[] payload) {
-        if (options.routerAccess() != null && !isEncrypted && ChannelHandshake.isRequest(payload)) {
-            connection.expectPayload(_ -> {});
-            connection.startChannel(options.routerAccess());
+        if (tryStartChannel(payload)) {
             return;
         }
         PayloadReader reader = new PayloadReader(payload);

@@ -186,11 +186,11 @@ final class ChannelEndpoint implements FrameListener {
     /** {@code signedTicket} is empty unless another node has greeted the client. */
     private void startLogin(int streamId, InetSocketAddress address, byte[] signedTicket) {
         if (signedTicket.length == 0) {
-            addStream(streamId, resolveAddress(address), 0).greetClient(new Challenge(), List.of());
+            addStream(streamId, resolveAddress(address), 0).startLogin();
         } else if (requireNonNull(ticketSigner).isAuthentic(signedTicket)) {
             LoginTicket ticket = LoginTicket.decode(SettingsSigner.removeSignature(signedTicket));
             addStream(streamId, ticket.address(), ticket.connectionId())
-                    .greetClient(new Challenge(ticket.nonce()), ticket.steps());
+                    .repeatLogin(ticket);
         } else {
             sink.sendFrame(FrameType.CLOSE, streamId);
         }

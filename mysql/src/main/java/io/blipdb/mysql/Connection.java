@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import java.util.concurrent.TimeUnit;
+import io.blipdb.router.net.SqlSockets;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
@@ -216,6 +218,28 @@ final class Connection implements LoginQueue.PendingLogin {
         output.getResponses().writeError(error);
         transport.closeAfter(output.getPackets());
         session.close();
+    }
+
+    /** Sends {@code error} instead of a greeting. Until the socket closes, only a router can go on, with its channel. */
+    void refuseLogin(SqlException error) {
+        if (!transport.canStartChannel()) {
+            closeWithError(error);
+            return;
+        }
+        output.getResponses().writeError(error);
+        output.sendPackets();
+        session.close();
+        Runnable closeUnlessChannel = () -> {
+            if (!isClosed) {
+                transport.close();
+            }
+        };
+        transport.getEventLoop().schedule(closeUnlessChannel, SqlSockets.LINGER_SECONDS, TimeUnit.SECONDS);
+        expectPayload(payload -> {
+            if (!authenticator.tryStartChannel(payload)) {
+                isClosing = true;
+            }
+        });
     }
 
     void closeAfterInternalError(Throwable cause) {

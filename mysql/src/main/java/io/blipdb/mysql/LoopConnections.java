@@ -58,12 +58,23 @@ final class LoopConnections {
 
     /** Greets a new connection in its turn, or refuses it if the node has too many. */
     void admitConnection(Connection connection) {
-        addConnection(connection);
-        if (resources.connectionCount().get() <= resources.options().maxConnections()) {
-            loginQueue.addLogin(connection);
-        } else {
-            connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
+        if (tryAddConnection(connection)) {
+            startLogin(connection);
         }
+    }
+
+    /** Returns false, and refuses {@code connection}, if the node has too many. */
+    boolean tryAddConnection(Connection connection) {
+        addConnection(connection);
+        if (resources.connectionCount().get() > resources.options().maxConnections()) {
+            connection.refuseLogin(new SqlException(ErrorCode.CON_COUNT_ERROR));
+            return false;
+        }
+        return true;
+    }
+
+    void startLogin(Connection connection) {
+        loginQueue.addLogin(connection);
     }
 
     /** Adds a connection beyond any limit, since refusing a session that has moved here would end it. */

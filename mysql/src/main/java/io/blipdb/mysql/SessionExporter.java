@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.QueryKillHistory;
 import io.blipdb.mysql.statement.StatementHandle;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.router.protocol.Fields;
@@ -119,9 +120,9 @@ final class SessionExporter {
         }
         boolean endsStatement = commit.response() != PendingCommit.Response.NONE;
         boolean continuesRequest = !endsStatement || commit.hasMoreResults();
-        if (endsStatement) {
-            changes = addKillHistory(changes, migration.getKillHistory().getRequestIds());
-        }
+        // A KILL of a statement that follows its commit has to interrupt that statement on the next node too.
+        QueryKillHistory kills = migration.getKillHistory();
+        changes = addKillHistory(changes, endsStatement ? kills.getRequestIds() : kills.getIdsBeforeStatement());
         return new Progress(
                 Progress.MOVABLE | Progress.CLEARS_RECORD | (continuesRequest ? Progress.CONTINUES : 0),
                 changes,

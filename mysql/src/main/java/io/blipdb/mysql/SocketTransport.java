@@ -122,6 +122,11 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     }
 
     @Override
+    public boolean canStartChannel() {
+        return resources.options().routerAccess() != null;
+    }
+
+    @Override
     public void startChannel(ByteBuf pendingInput, RouterAccess access) {
         SslHandler handler = access.tlsContext().newHandler(channel.alloc(), resources.handshakeExecutor());
         handler.handshakeFuture().addListener(handshake -> {

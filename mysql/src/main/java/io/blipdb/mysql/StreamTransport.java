@@ -85,12 +85,25 @@ final class StreamTransport implements Transport {
         return id;
     }
 
-    void greetClient(Challenge challenge, List<Login.Step> earlierSteps) {
+    /** A refused client gets no ticket, which would exempt it from the limit of the next node. */
+    void startLogin() {
+        if (endpoint.getLoop().tryAddConnection(connection)) {
+            greetClient(new Challenge(), List.of());
+        }
+    }
+
+    /** Ignores {@code max_connections}, because error 1040 cannot replace a greeting that the client has received. */
+    void repeatLogin(LoginTicket ticket) {
+        endpoint.getLoop().addConnection(connection);
+        greetClient(new Challenge(ticket.nonce()), ticket.steps());
+    }
+
+    private void greetClient(Challenge challenge, List<Login.Step> earlierSteps) {
         connection
                 .getAuthenticator()
                 .prepareRoutedLogin(challenge, earlierSteps, steps -> sendTicket(challenge, steps));
         sendTicket(challenge, earlierSteps);
-        endpoint.getLoop().admitConnection(connection);
+        endpoint.getLoop().startLogin(connection);
     }
 
     private void sendTicket(Challenge challenge, List<Login.Step> steps) {

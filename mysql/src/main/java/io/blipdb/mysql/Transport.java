@@ -57,6 +57,11 @@ interface Transport {
     /** Encrypts the connection from here on. {@code pendingInput}, which it releases, starts the TLS handshake. */
     void startTls(ByteBuf pendingInput);
 
+    /** Returns whether {@link #startChannel} can succeed. */
+    default boolean canStartChannel() {
+        return false;
+    }
+
     /** Turns the connection into the channel of a router, whose TLS handshake {@code pendingInput} starts. */
     default void startChannel(ByteBuf pendingInput, RouterAccess access) {
         pendingInput.release();

@@ -32,6 +32,11 @@ public final class SocketlessServer {
                         MoreExecutors.newDirectExecutorService()));
     }
 
+    /** Makes the node count as being at {@code max_connections}. */
+    public void exhaustConnectionLimit() {
+        connectionCount.addAndGet(MAX_CONNECTIONS);
+    }
+
     /** Accepts the channel of a router whose certificate has {@code subject}. */
     public FrameListener acceptChannel(String subject, FrameSink sink) {
         return new ChannelEndpoint(

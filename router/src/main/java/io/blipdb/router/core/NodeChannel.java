@@ -41,6 +41,7 @@ final class NodeChannel implements FrameListener {
     private int lastStreamId;
     private boolean isRetired;
     private boolean isLagging;
+    private boolean wasFailing;
     private long lagStartNanos;
 
     NodeChannel(RouterCore router, NodeAddress node, Dialer dialer) {
@@ -112,6 +113,15 @@ final class NodeChannel implements FrameListener {
             lagStartNanos = router.getNowNanos();
         }
         isLagging = lagging;
+    }
+
+    /** Called at each tick. A large request waits for a probe only while its channel is failing. */
+    void forwardInputIfRecovered() {
+        boolean hasRecovered = wasFailing && !isFailing();
+        wasFailing = isFailing();
+        if (hasRecovered) {
+            onWritable();
+        }
     }
 
     boolean isRetired() {

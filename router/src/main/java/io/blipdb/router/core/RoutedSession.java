@@ -308,7 +308,7 @@ public final class RoutedSession {
                 // An open transaction makes the move or probe that its backoff has postponed.
                 onChannelFailing(current);
             }
-            if (current.equals(stream) && probe == null) {
+            if (current.equals(stream) && (probe == null || !current.channel().isFailing())) {
                 pinRequest();
                 input.setDemand(Demand.PAYLOAD);
             }
@@ -499,7 +499,10 @@ public final class RoutedSession {
         router.countEvent(RouterCounter.MEMORY_LIMIT_HITS);
         if (stream != null && image.getSizeBytes() > bufferBytes) {
             image.discardLargerPart();
-            endProbe();
+            if (probe != null) {
+                endProbe();
+                forwardInput();
+            }
         } else {
             closeWithError(RouterError.OUT_OF_MEMORY);
         }

@@ -80,6 +80,7 @@ public final class RouterCore {
         if (hasHealthyChannel()) {
             channels.forEach(RouterCore::evacuateChannel);
         }
+        channels.forEach(NodeChannel::forwardInputIfRecovered);
         channels.forEach(this::sendFenceIfDue);
         List.copyOf(waitingSessions).forEach(RoutedSession::continueWaiting);
         if (++tickCount % (nowNanos - lastInputNanos < IDLE_TIMEOUT_NANOS ? TICKS_PER_PING : IDLE_TICKS_PER_PING)

@@ -41,6 +41,7 @@ record NodeDialer(
     private static final int MAX_GREETING_BYTES = 1024;
     private static final int ERROR_HEADER = 0xFF;
     private static final int ERROR_PREFIX_BYTES = 3;
+    private static final int TOO_MANY_CONNECTIONS_ERROR = 1040;
 
     @Override
     public FrameSink dialNode(NodeAddress node, FrameListener listener) {
@@ -106,7 +107,8 @@ record NodeDialer(
             }
             if (input.readableBytes() == HEADER_BYTES + payloadBytes) {
                 ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(payloadBytes);
-                if (payload.getUnsignedByte(0) == ERROR_HEADER) {
+                // A node at max_connections still accepts a channel after its error 1040.
+                if (payload.getUnsignedByte(0) == ERROR_HEADER && payload.getUnsignedShortLE(1) != TOO_MANY_CONNECTIONS_ERROR) {
                     throw new IOException(payload.skipBytes(ERROR_PREFIX_BYTES).toString(UTF_8));
                 }
                 dialer.startTls(context.channel(), node);

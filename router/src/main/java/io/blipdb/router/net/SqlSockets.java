@@ -29,7 +29,7 @@ public final class SqlSockets {
     /** Otherwise the kernel takes up to 4 MiB of a result for each client that does not read it. */
     private static final Long MAX_UNSENT_BYTES = 128L << 10;
 
-    private static final int LINGER_SECONDS = 2;
+    public static final int LINGER_SECONDS = 2;
 
     private SqlSockets() {}
 

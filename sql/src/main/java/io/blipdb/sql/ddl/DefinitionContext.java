@@ -171,10 +171,11 @@ record DefinitionContext(
     /** Applies {@code body} on behalf of the session, or throws {@link PendingChangeException} if it has to wait. */
     <T> T applyEdit(CatalogEditor editor, Function<CatalogEditor, T> body) {
         checkAccountExists(editor);
-        String sqlMode = getVariableText("sql_mode");
+        ParserOptions options = session.getParserOptions();
+        String sqlMode = options.replaceModes(getVariableText("sql_mode"));
         logText(
                 editor,
-                () -> ReplicaClause.replaceValues(session.getStatementText(), ParserOptions.ofSqlMode(sqlMode)),
+                () -> ReplicaClause.replaceValues(session.getStatementText(), options),
                 sqlMode);
         T result = body.apply(editor);
         if (!session.admitDefinition(

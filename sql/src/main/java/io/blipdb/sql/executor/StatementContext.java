@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
@@ -62,6 +63,9 @@ public interface StatementContext extends EvaluationContext {
 
     /** Returns the text of the client's statement, or of the one that its EXECUTE names. */
     String getStatementText();
+
+    /** Returns the options that {@link #getStatementText} was parsed with. A prepared statement keeps them. */
+    ParserOptions getParserOptions();
 
     AutoIncrementSequence getAutoIncrementSequence(Table table);
 

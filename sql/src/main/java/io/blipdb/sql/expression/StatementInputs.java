@@ -37,7 +37,9 @@ public final class StatementInputs {
         /** The connection id of another session that holds a named lock. Nodes know it from cluster version 4. */
         NAMED_LOCK_OWNER,
         /** The encoded {@link LockedRows} of a statement with SKIP LOCKED. Nodes know it from cluster version 4. */
-        LOCKED_ROWS
+        LOCKED_ROWS,
+        /** 1 if SLEEP was not interrupted, or else 0. Nodes know it from cluster version 4. */
+        SLEEP_COMPLETION
     }
 
     /**

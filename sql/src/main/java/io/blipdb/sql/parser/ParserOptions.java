@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import java.util.function.Predicate;
@@ -25,6 +26,21 @@ public record ParserOptions(
                 hasMode.test("NO_BACKSLASH_ESCAPES"),
                 hasMode.test("PIPES_AS_CONCAT"),
                 hasMode.test("REAL_AS_FLOAT"));
+    }
+
+    /** Returns {@code sqlMode} with the flags of these options instead of its own. */
+    public String replaceModes(String sqlMode) {
+        if (equals(ofSqlMode(sqlMode))) {
+            return sqlMode;
+        }
+        return Stream.of(
+                        realAsFloat ? "REAL_AS_FLOAT" : "",
+                        pipesAsConcat ? "PIPES_AS_CONCAT" : "",
+                        ansiQuotes ? "ANSI_QUOTES" : "",
+                        noBackslashEscapes ? "NO_BACKSLASH_ESCAPES" : "",
+                        removeModes(sqlMode))
+                .filter(flags -> !flags.isEmpty())
+                .collect(Collectors.joining(","));
     }
 
     /** Returns {@code sqlMode} without the flags that change how text is parsed. */

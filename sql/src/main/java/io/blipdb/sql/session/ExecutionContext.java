@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.ParserOptions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -445,6 +446,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public ParserOptions getParserOptions() {
+        return session.getParserOptions();
+    }
+
+    @Override
     public Account getAccount() {
         return requireNonNull(account);
     }
@@ -497,6 +503,10 @@ final class ExecutionContext implements CommandContext {
         }
         if (connectionId != session.getId() && isAccountDropped()) {
             throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
+        }
+        if (localTarget != null && localTarget.getMigration().isRouted()) {
+            // The outcome awaits the router. A restart on a worker for that wait would send a second request.
+            control.requireWorkerThread();
         }
         CompletableFuture<SessionRegistry.KillOutcome> outcome = engine.getPeerSessions()
                 .killSession(new SessionRegistry.KillRequest(

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.variable.TransactionCharacteristics;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
@@ -19,6 +21,9 @@ final class PlanPreconditions {
     static void checkExecutable(Plan plan, SessionState state, Account account, @Nullable Transaction transaction) {
         if (plan.needsWriteAccess()) {
             checkWritable(state, account);
+        } else if (plan.syntax() instanceof SchemaStatement && !plan.readsOnlyMetadata()) {
+            // The variable read_only permits DDL of temporary tables, but the access mode does not.
+            checkAccessMode(state.getTransaction().getClientCharacteristics());
         }
         if (transaction != null) {
             transaction.setFormerKeyspaceIds(plan.formerKeyspaceIds());
@@ -30,12 +35,16 @@ final class PlanPreconditions {
     }
 
     static void checkWritable(SessionState state, Account account) {
-        if (state.getTransaction().getCharacteristics().readOnly()) {
-            throw new SqlException(ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION);
-        }
+        checkAccessMode(state.getTransaction().getCharacteristics());
         SqlException refusal = findReadOnlyError(state.getVariables(), account);
         if (refusal != null) {
             throw refusal;
+        }
+    }
+
+    private static void checkAccessMode(TransactionCharacteristics characteristics) {
+        if (characteristics.readOnly()) {
+            throw new SqlException(ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION);
         }
     }
 

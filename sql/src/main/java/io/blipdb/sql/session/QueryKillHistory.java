@@ -12,10 +12,22 @@ public final class QueryKillHistory {
 
     private volatile List<Long> requestIds = List.of();
     private volatile List<Long> acknowledgedIds = List.of();
+    private volatile List<Long> idsBeforeStatement = List.of();
 
     /** Returns an immutable list, oldest first. */
     public List<Long> getRequestIds() {
         return requestIds;
+    }
+
+    /** Like {@link #getRequestIds}, without those that have arrived since the client's current statement started. */
+    public List<Long> getIdsBeforeStatement() {
+        return idsBeforeStatement;
+    }
+
+    void recordStatementStart() {
+        if (!requestIds.isEmpty()) {
+            idsBeforeStatement = requestIds;
+        }
     }
 
     /** Starts from the {@code routerIds} of a resumption. It must precede the session's registration. */

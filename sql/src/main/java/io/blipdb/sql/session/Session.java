@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.ParserOptions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -66,6 +67,10 @@ public final class Session implements AutoCloseable {
     private volatile SessionState state;
     private volatile AccountIdentity accountIdentity = UNAUTHENTICATED;
     private volatile @Nullable StatementExecution execution;
+
+    /** The client's statement while it waits for a replay, whose statements are the {@link #execution}. */
+    private volatile @Nullable StatementExecution suspendedExecution;
+
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
     private @Nullable List<AccountName> selectedRoles;
@@ -159,7 +164,7 @@ public final class Session implements AutoCloseable {
         isClosed = true;
         logins.close();
         if (isExecuting()) {
-            interruptStatement();
+            interruptExecution(execution);
         } else {
             releaseResources();
             userLocks.abandonLocks();
@@ -216,6 +221,10 @@ public final class Session implements AutoCloseable {
 
     String getStatementText() {
         return requireNonNull(execution).getRequest().getText();
+    }
+
+    ParserOptions getParserOptions() {
+        return requireNonNull(execution).getRequest().getPlan().parserOptions();
     }
 
     boolean isExecuting() {
@@ -380,9 +389,22 @@ public final class Session implements AutoCloseable {
 
     /** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
-        StatementExecution current = execution;
-        if (current != null) {
-            client.getEventLoop().execute(() -> current.interrupt(ErrorCode.QUERY_INTERRUPTED));
+        StatementExecution suspended = suspendedExecution;
+        interruptExecution(suspended == null ? execution : suspended);
+    }
+
+    /** Interrupts the replayed statement, if one is executing, which rolls back the transaction. */
+    void interruptReplay() {
+        interruptExecution(execution);
+    }
+
+    void setSuspendedExecution(@Nullable StatementExecution suspendedExecution) {
+        this.suspendedExecution = suspendedExecution;
+    }
+
+    private void interruptExecution(@Nullable StatementExecution target) {
+        if (target != null) {
+            client.getEventLoop().execute(() -> target.interrupt(ErrorCode.QUERY_INTERRUPTED));
         }
     }
 
@@ -421,9 +443,14 @@ public final class Session implements AutoCloseable {
     }
 
     void startStatement(StatementRequest request) {
+        startStatement(request, false);
+    }
+
+    void startStatement(StatementRequest request, boolean isInterrupted) {
         if (!isClosed) {
             if (request.findReplay() == null && request.getReplayCount() == 0) {
                 engine.getCounter(StatusCounter.STATEMENTS).increment();
+                migration.getKillHistory().recordStatementStart();
                 if (state.getTransaction().findTransaction() == null) {
                     transactionStartNanos = request.getStartNanos();
                 }
@@ -433,6 +460,9 @@ public final class Session implements AutoCloseable {
                 isStatementKilled = false;
             }
             EXECUTION.lazySet(this, newExecution);
+            if (isInterrupted) {
+                newExecution.interrupt(ErrorCode.QUERY_INTERRUPTED);
+            }
             newExecution.start();
         }
     }

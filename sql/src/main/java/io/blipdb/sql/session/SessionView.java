@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
@@ -117,7 +118,12 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public boolean sleep(Duration duration) {
         // NOW() is read lazily, and must not depend on whether it stands before or after SLEEP().
         context.getStatementTime();
-        boolean isComplete = context.isReplay() || control.sleep(duration);
+        Supplier<Long> wait = () -> context.isReplay() || control.sleep(duration) ? 1L : 0L;
+        // With tables, an interruption fails the statement, and the record has that error.
+        StatementInputs inputs = context.usesTransaction() || context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4
+                ? StatementInputs.UNRECORDED
+                : context.getInputs();
+        boolean isComplete = inputs.getValue(new StatementInputs.Source(StatementInputs.Kind.SLEEP_COMPLETION), Long.class, wait) == 1;
         if (!isComplete && context.usesTransaction()) {
             // The result of SLEEP() could decide which rows the statement returns or changes.
             control.checkInterruption();

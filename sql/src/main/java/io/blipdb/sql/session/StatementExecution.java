@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.tree.ShowStatement;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -43,6 +44,12 @@ final class StatementExecution {
     /** Each lost attempt means that another transaction has committed, so this only bounds starvation. */
     private static final int MAX_REPLAY_COUNT = 1000;
 
+    /** How long a killed statement waits for the replay of its transaction, before it rolls that back. */
+    private static final long KILLED_REPLAY_TIMEOUT_MILLIS = 2000;
+
+    /** An interruption is repeated, because it has no effect between two statements of a replay. */
+    private static final long REPLAY_INTERRUPTION_INTERVAL_MILLIS = 10;
+
     /** The step that runs next, with the process list's description of the wait that may precede it. */
     private enum Phase {
         PLAN("waiting for read barrier"),
@@ -78,6 +85,7 @@ final class StatementExecution {
     private boolean needsWorker;
     private boolean isOnWorker;
     private boolean isAborted;
+    private boolean isSuspended;
     private boolean isCommitting;
     private boolean commitsPreviousWrites;
 
@@ -127,11 +135,29 @@ final class StatementExecution {
         if (hasCommittedPrevious && onlyEndsTransaction()) {
             return;
         }
+        if (isSuspended && !control.isInterrupted()) {
+            scheduleReplayInterruption(KILLED_REPLAY_TIMEOUT_MILLIS);
+        }
         control.interrupt(reason);
         if (!isOnWorker && !isCommitting && awaitedFuture != null) {
             awaitedFuture = null;
             resume(new SqlException(reason));
         }
+    }
+
+    private void scheduleReplayInterruption(long delayMillis) {
+        Runnable task = () -> {
+            if (isSuspended && !session.isClosed()) {
+                session.interruptReplay();
+                scheduleReplayInterruption(REPLAY_INTERRUPTION_INTERVAL_MILLIS);
+            }
+        };
+        client.getEventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void setSuspended(boolean suspended) {
+        isSuspended = suspended;
+        session.setSuspendedExecution(suspended ? this : null);
     }
 
     private void resume(@Nullable Throwable previousFailure) {
@@ -275,6 +301,8 @@ final class StatementExecution {
         }
         if (plan.commitsFirst() && !transaction.isOpen()) {
             transaction.commitUnstarted(plan.syntax() instanceof SessionStatement.Begin);
+        } else if (plan.syntax() instanceof SessionStatement.Begin) {
+            transaction.keepCharacteristics();
         }
         return (plan.commitsFirst() && transaction.isOpen()) || needsRollbackOutcome()
                 ? Phase.COMMIT_PREVIOUS
@@ -386,7 +414,10 @@ final class StatementExecution {
             // would lose the row locks that it has kept.
             transaction.discardSnapshot();
         }
-        return transaction.isOpen() && transaction.isAutocommitted() ? Phase.AUTOCOMMIT : Phase.REPLY;
+        if (ownsTransaction && request.getPlan().syntax() instanceof ShowStatement show && !show.isTransactional()) {
+            transaction.keepCharacteristics();
+        }
+        return transaction.commitsWithStatement() ? Phase.AUTOCOMMIT : Phase.REPLY;
     }
 
     /** Takes the statement's locks. Its result or error is valid only afterwards. */
@@ -519,7 +550,7 @@ final class StatementExecution {
                 && (failure == null || !Failures.hasReason(failure, TransactionException.Reason.OUTCOME_UNKNOWN))) {
             transaction.releaseFailedCommit();
         }
-        transaction.clearEndedCharacteristics();
+        transaction.finishStatement();
         if (!session.endStatement(request, !replaysTransaction)) {
             return;
         }
@@ -557,10 +588,12 @@ final class StatementExecution {
         attempt.restoreAutocommit();
         TransactionReplay replay = request.findReplay();
         if (replay == null) {
+            setSuspended(true);
             replay = new TransactionReplay(
                     session, List.of(), request.getReplayCount(), (replayCount, replayFailure) -> {
+                        setSuspended(false);
                         if (replayFailure == null) {
-                            session.startStatement(request.createRepetition(replayCount));
+                            session.startStatement(request.createRepetition(replayCount), control.isInterrupted() && !onlyEndsTransaction());
                         } else {
                             sendError(Failures.preventsReplay(replayFailure) ? replayFailure : conflict);
                         }
@@ -588,6 +621,10 @@ final class StatementExecution {
                     : ConflictErrors.describeConflict(conflict, catalog, session.getAccount(catalog));
         }
         if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
+            if (error.getCode() == ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION) {
+                // MySQL refuses the write before it starts a transaction.
+                transaction.keepCharacteristics();
+            }
             transaction.rollback();
         } else if (!transaction.hasSnapshot()) {
             transaction.discardSnapshot();

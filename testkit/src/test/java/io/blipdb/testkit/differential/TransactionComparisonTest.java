@@ -1,5 +1,6 @@
 package io.blipdb.testkit.differential;
 
+import org.junit.jupiter.api.Test;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares with MySQL how long the state of a transaction that has not touched data lasts. */
+/** Compares with MySQL how long a transaction, its access mode, savepoints and table locks last. */
 @Execution(ExecutionMode.SAME_THREAD)
 @Timeout(300)
 class TransactionComparisonTest {
@@ -55,5 +56,85 @@ class TransactionComparisonTest {
     @ValueSource(strings = {"DO 1", "COMMIT", "BEGIN", "SET autocommit = 1", "CREATE TABLE seat (id INT)"})
     void savepointOfAnEmptyTransactionIsDiscardedAsInMySql(String statement) throws Exception {
         servers.assertSameResult("SET autocommit = 0; SAVEPOINT a; " + statement + "; ROLLBACK TO a");
+    }
+
+    @Test
+    void enablingAndDisablingAutocommitInOneStatementCommits() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT); SET autocommit = 0; INSERT INTO seat VALUES (1);
+                SET autocommit = 1, autocommit = 0; ROLLBACK; SELECT id FROM seat""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT", "ROLLBACK"})
+    void chainedTransactionReleasesTableLocks(String statement) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT); CREATE TABLE sale (id INT);
+                LOCK TABLES seat WRITE; %s AND CHAIN; SELECT id FROM sale""".formatted(statement));
+    }
+
+    @Test
+    void lockTablesOpensATransactionWithoutAutocommit() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (id INT); SET autocommit = 0; LOCK TABLES seat WRITE; SET TRANSACTION READ ONLY");
+    }
+
+    @Test
+    void savepointNamesIgnoreAccents() throws Exception {
+        servers.assertSameResult("BEGIN; SAVEPOINT café; ROLLBACK TO cafe");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; BEGIN",
+                "SET autocommit = 0; BEGIN; SET autocommit = 1",
+                "SHOW CREATE TABLE seat",
+                "SHOW GRANTS"
+            })
+    void readOnlyModeLastsAsInMySql(String script) throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; " + script + "; INSERT INTO seat VALUES (1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "START TRANSACTION READ ONLY; CREATE TEMPORARY TABLE sale (id INT)",
+                "START TRANSACTION READ ONLY; DROP TEMPORARY TABLE seat",
+                "SET SESSION TRANSACTION READ ONLY; ALTER TABLE seat ADD price INT",
+                "SET SESSION TRANSACTION READ ONLY; TRUNCATE seat"
+            })
+    void readOnlyModeRefusesTemporaryTableDdl(String script) throws Exception {
+        // Without useLocalSessionState, the driver queries the access mode and refuses the statement itself.
+        servers.assertSameResult(
+                "mysql",
+                "useLocalSessionState=true",
+                connector -> connector.openSession().executeScript("CREATE TEMPORARY TABLE seat (id INT); " + script));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "COMMIT AND CHAIN", "ROLLBACK AND CHAIN", "SET autocommit = 1; UNLOCK TABLES", "CREATE TEMPORARY TABLE sale (id INT); UNLOCK TABLES"})
+    void snapshotOfReadLocalDoesNotChangeTheAccessMode(String script) throws Exception {
+        servers.assertSameResult("CREATE TABLE seat (id INT); SET autocommit = 0; LOCK TABLES seat READ LOCAL; " + script + "; INSERT INTO seat VALUES (1)");
+    }
+
+    @Test
+    void refusedWriteKeepsTheNextAccessMode() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            return session.executeScript("CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; INSERT INTO seat VALUES (1)")
+                    + session.executeScript("INSERT INTO seat VALUES (2)");
+        });
+    }
+
+    @Test
+    void refusedAccessModeBesideAutocommitKeepsTheTransaction() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("CREATE TABLE seat (id INT); SET autocommit = 0; INSERT INTO seat VALUES (1)");
+            return session.executeScript("SET autocommit = 1, @@transaction_read_only = 1")
+                    + session.executeScript("COMMIT; SELECT id FROM seat");
+        });
     }
 }

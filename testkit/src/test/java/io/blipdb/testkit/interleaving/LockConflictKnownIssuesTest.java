@@ -62,7 +62,7 @@ class LockConflictKnownIssuesTest {
 
     @Test
     @ExpectedFailure(issue = "kill_query_in_replay_rolls_back", message = "the killed statement.*but was: 1213")
-    void killQueryDuringAReplayFailsOnlyItsStatement() {
+    void killQueryDuringALongReplayFailsOnlyItsStatement() {
         String connectionId = cluster.executeStatement(first, "SELECT CONNECTION_ID()")
                 .listKeys()
                 .getFirst();
@@ -76,7 +76,6 @@ class LockConflictKnownIssuesTest {
         CompletableFuture<Response> read = startStatement(first, "SELECT id FROM event WHERE id = 10 FOR UPDATE");
 
         cluster.executeStatement(cluster.openConnection(0), "KILL QUERY " + connectionId);
-        cluster.executeStatement(second, "ROLLBACK");
 
         assertThat(cluster.awaitResult(read).errorNumber())
                 .as("the killed statement")

@@ -138,6 +138,25 @@ class BinaryLogTest {
 
     @ParameterizedTest
     @EnumSource
+    void replicaAppliesDefinitionsThatWerePreparedInAnotherMode(Product product) throws Exception {
+        SourceServer replica = startReplica(product, false);
+        executeScript("""
+                USE shop;
+                SET sql_mode = 'ANSI_QUOTES';
+                PREPARE creation FROM 'CREATE TABLE "seat" (id INT PRIMARY KEY)';
+                SET sql_mode = DEFAULT;
+                EXECUTE creation;
+                INSERT INTO seat VALUES (1);
+                PREPARE addition FROM 'ALTER TABLE seat ADD code VARCHAR(9) DEFAULT "a\\\\tb"';
+                SET sql_mode = 'ANSI,NO_BACKSLASH_ESCAPES';
+                EXECUTE addition;
+                SET sql_mode = DEFAULT""");
+
+        assertSameRows(replica, "SELECT id, HEX(code) FROM shop.seat");
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void rowsThatOneTransactionInsertsAndDeletesAreLogged(Product product) throws Exception {
         SourceServer replica = startReplica(product, false);
         executeScript("""

@@ -29,12 +29,15 @@ class ClusterCommandTest {
 
             runBlipDb(0, "cluster", "stop", "--data-dir", directory);
             assertThat(runBlipDb(1, "cluster", "status", "--data-dir", directory))
-                    .contains("stopped");
+                    .containsPattern("router .* stopped").containsPattern("node1 .* stopped");
             runBlipDb(0, "cluster", "start", "--data-dir", directory);
 
             assertThat(executeSql(node, "SELECT id FROM shop.bookings")).containsExactly("7");
             assertThat(startOutput + Files.readString(node.getLogFile()))
                     .doesNotContain(Operator.ROOT_PASSWORD, "ERROR");
+        } finally {
+            // LocalCluster does not include the router.
+            runBlipDb(0, "cluster", "stop", "--data-dir", directory);
         }
     }
 

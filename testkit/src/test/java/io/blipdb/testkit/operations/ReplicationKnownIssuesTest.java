@@ -144,16 +144,6 @@ class ReplicationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "prepared_ddl_logs_other_sql_mode", message = "the replica's error.*SQL syntax")
-    void replicaAppliesADefinitionThatWasPreparedInAnotherMode() throws Exception {
-        assertReplicaApplies("""
-                SET sql_mode = 'ANSI_QUOTES';
-                PREPARE creation FROM 'CREATE TABLE "seat" (id INT)';
-                SET sql_mode = DEFAULT;
-                EXECUTE creation""");
-    }
-
-    @Test
     @ExpectedFailure(issue = "replica_needs_row_format", message = "the replica's error.*Index column size too large")
     void replicaWithAnotherDefaultAppliesAnExplicitRowFormat() throws Exception {
         assertReplicaApplies(

@@ -108,7 +108,6 @@ class RouterProcessFaultTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "full_node_refuses_router_channel", message = "the session after the crash")
     void sessionMovesToANodeThatWasFullWhenTheRouterStarted() throws Exception {
         try (LocalCluster cluster = LocalCluster.create(
                         directory,
@@ -126,7 +125,9 @@ class RouterProcessFaultTest {
                         .hasMessageContaining("Too many connections");
             }
             routers.start();
-            Connection session = openConnection(routers.listClientEndpoints().getFirst());
+            // A login gets 1040 while only the channels of the full nodes are healthy.
+            Operator.waitUntil("a login succeeds", () -> tryOpenConnection(routers.listClientEndpoints().getFirst()));
+            Connection session = connections.getLast();
             executeScript(session, "CREATE DATABASE shop; CREATE TABLE shop.seat (id INT); SELECT * FROM shop.seat");
             cluster.getNodes().getFirst().kill();
 
@@ -200,6 +201,19 @@ class RouterProcessFaultTest {
                 node.onExit().completeOnTimeout(node, 30, TimeUnit.SECONDS).join();
             }
             return super.read(buffer, offset, length);
+        }
+    }
+
+    /** Returns false after error 1040. */
+    private boolean tryOpenConnection(HostAndPort address) throws SQLException {
+        try {
+            openConnection(address);
+            return true;
+        } catch (SQLException error) {
+            if (error.getErrorCode() != 1040) {
+                throw error;
+            }
+            return false;
         }
     }
 

@@ -83,28 +83,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    @Test
-    @ExpectedFailure(issue = "interrupted_sleep_fails_replay", message = "the error of COMMIT.*but was: 1213")
-    void transactionMovesAfterAnInterruptedSleep() {
-        SimulatedClient operator = router.openClient();
-        SimulatedClient client = router.openClient();
-        String connectionId =
-                router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
-        SimulatedNode node = findNode(client);
-        router.executeRequest(client, "BEGIN; UPDATE shop.seat SET price = 0 WHERE id = 1");
-        CompletableFuture<Response> sleep = ScriptedRouter.sendCommand(client, COM_QUERY, "SELECT SLEEP(200)");
-        cluster.runFor(Duration.ofMillis(100));
-        router.executeRequest(operator, "KILL QUERY " + connectionId);
-        assertThat(router.awaitResponse(sleep).errorNumber())
-                .as("the error of SLEEP")
-                .isZero();
-        router.pauseNode(node.getId(), ScriptedRouter.BLIP_DURATION);
-
-        assertThat(router.tryRequest(client, "COMMIT").errorNumber())
-                .as("the error of COMMIT")
-                .isZero();
-    }
-
     /** The bug needs no router, only a connection that streams its results. */
     @Test
     @ExpectedFailure(issue = "streamed_read_waits_beyond_limit", message = "the error of the read.*but was: 1205")

@@ -45,8 +45,11 @@ final class ScriptedRouter {
     }
 
     /** Connects a client without waiting for its login. */
-    void startLogin() {
-        var _ = new SimulatedClient(router, _ -> {});
+    @CanIgnoreReturnValue
+    CompletableFuture<Response> startLogin() {
+        CompletableFuture<Response> login = new CompletableFuture<>();
+        var _ = new SimulatedClient(router, login::complete);
+        return login;
     }
 
     /** Executes statements that must succeed, and returns the first column of their rows. */

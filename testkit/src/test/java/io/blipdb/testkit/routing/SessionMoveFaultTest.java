@@ -1,11 +1,11 @@
 package io.blipdb.testkit.routing;
 
+import java.util.function.Supplier;
 import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.sql.session.RegistrationKiller;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -471,7 +471,6 @@ class SessionMoveFaultTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "kill_query_repeats_after_explicit_commit", message = "the update.*but was: 1317")
     void killQueryDoesNotInterruptARequestAgainAfterAnExplicitCommit() {
         assertSingleInterruption("BEGIN; INSERT INTO audit VALUES (1); COMMIT");
     }
@@ -496,6 +495,43 @@ class SessionMoveFaultTest {
         router.executeRequest(operator, "COMMIT");
 
         assertThat(router.awaitResponse(request).errorNumber()).as("the update").isZero();
+    }
+
+    @Test
+    void transactionMovesAfterAnInterruptedSleep() {
+        String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
+        int nodeId = findClientNodeId();
+        router.executeRequest(client, "BEGIN; UPDATE job SET status = 2");
+        CompletableFuture<Response> sleep = ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "SELECT SLEEP(0), SLEEP(200)");
+        cluster.runFor(Duration.ofMillis(100));
+        router.executeRequest(router.openClient(), "KILL QUERY " + id);
+        assertThat(router.awaitResponse(sleep).errorNumber()).as("the error of SLEEP").isZero();
+        router.pauseNode(nodeId, BLIP_DURATION);
+
+        assertThat(router.tryRequest(client, "COMMIT").errorNumber()).as("the error of COMMIT").isZero();
+    }
+
+    @Test
+    void greetedLoginMovesToAFullNode() {
+        Supplier<List<Integer>> connectionCounts = () -> IntStream.range(0, cluster.getNodes().getNodes().size())
+                .mapToObj(id -> cluster.getProcess(id).getConnectionCount()).toList();
+        List<Integer> initialCounts = connectionCounts.get();
+        CompletableFuture<Response> login = router.startLogin();
+        // The steps of waitUntil can contain a whole login.
+        for (int step = 0; step < 10_000 && connectionCounts.get().equals(initialCounts); step++) {
+            scheduler.runFor(Duration.ofNanos(10_000));
+        }
+        List<Integer> counts = connectionCounts.get();
+        for (int nodeId = 0; nodeId < counts.size(); nodeId++) {
+            if (counts.get(nodeId) > initialCounts.get(nodeId)) {
+                var _ = ProcessFaults.stallDevice(cluster.getRoute(nodeId).requests());
+            }
+            cluster.getProcess(nodeId).exhaustConnectionLimit();
+        }
+
+        assertThat(router.awaitResponse(login).errorNumber()).as("the moved login").isZero();
+        assertThat(router.getFailoverMoveCount()).isPositive();
+        assertThat(router.awaitResponse(router.startLogin()).errorNumber()).as("a new login").isEqualTo(1040);
     }
 
     @Test

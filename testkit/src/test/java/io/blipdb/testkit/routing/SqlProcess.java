@@ -62,6 +62,10 @@ final class SqlProcess {
         eventLoop.execute(() -> requireNonNull(server).startDraining());
     }
 
+    void exhaustConnectionLimit() {
+        server.exhaustConnectionLimit();
+    }
+
     int getConnectionCount() {
         return server == null ? 0 : server.getConnectionCount();
     }

@@ -22,7 +22,6 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
-import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -157,7 +156,7 @@ public record FileSource(
         }
         return column.nullable() && writer.getConstantDefault() == null
                 ? null
-                : Values.getImplicitDefault(column.type());
+                : writer.getSubstituteValue();
     }
 
     private static boolean isRequiredTimestamp(Column column) {

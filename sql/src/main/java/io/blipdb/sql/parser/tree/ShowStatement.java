@@ -29,6 +29,15 @@ public sealed interface ShowStatement extends Statement {
         REPLICA_STATUS
     }
 
+    /** Returns whether MySQL answers from InnoDB tables, which uses up the characteristics of SET TRANSACTION. */
+    default boolean isTransactional() {
+        return this instanceof ShowListing listing
+                && switch (listing.kind()) {
+                    case DATABASES, TABLES, TABLE_STATUS, COLUMNS, INDEXES, CHARACTER_SETS, COLLATIONS, TRIGGERS, EVENTS, PROCEDURE_STATUS, FUNCTION_STATUS -> true;
+                    default -> false;
+                };
+    }
+
     /** A list of objects. Only COLUMNS and INDEXES have a {@code table}, and only VARIABLES and STATUS a scope. */
     record ShowListing(
             ListingKind kind,

@@ -154,6 +154,7 @@ final class SetPlanner {
                         .add(new GlobalVariables.Assignment(
                                 variable, newValue, set.value() == null, set.scope() == VariableScope.PERSIST));
             } else if (isForNextTransaction) {
+                state.getTransaction().checkCharacteristicsAssignable();
                 changes.session()
                         .add(() -> TransactionCommands.setNextCharacteristics(
                                 state.getTransaction(),

@@ -138,7 +138,7 @@ final class TableLockCommands {
         SessionTransaction transaction = context.getState().getTransaction();
         boolean isUsable = false;
         try {
-            transaction.begin(new TransactionCharacteristics(IsolationLevel.REPEATABLE_READ, true));
+            transaction.beginLockSnapshot();
             BlockingTransactions.awaitCompletion(transaction.beginStatement(true));
             transaction.confirmSnapshot();
             isUsable = !context.getTableLocks().isExcludedAt(transaction.getTransaction(), reads);
@@ -155,6 +155,10 @@ final class TableLockCommands {
         context.getTableLocks().abandonLocks();
         if (!context.getTableLocks().acquireLocks(uses, getTimeout(context), context::sleepInterruptibly)) {
             throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+        }
+        SessionTransaction transaction = context.getState().getTransaction();
+        if (!transaction.isAutocommitted() && context.getTableLocks().hasLocks()) {
+            transaction.begin(transaction.getCharacteristics());
         }
     }
 

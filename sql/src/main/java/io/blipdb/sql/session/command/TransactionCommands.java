@@ -35,9 +35,10 @@ final class TransactionCommands {
     static SessionCommand planRollback(Rollback rollback) {
         return SessionCommand.ofLocal(context -> {
             SessionTransaction transaction = context.getState().getTransaction();
-            TransactionCharacteristics characteristics = transaction.getCharacteristics();
+            TransactionCharacteristics characteristics = transaction.getClientCharacteristics();
             transaction.rollback();
             if (rollback.chain()) {
+                context.getTableLocks().abandonLocks();
                 transaction.begin(characteristics);
             }
             completeTransaction(context, false, rollback.release());
@@ -71,8 +72,8 @@ final class TransactionCommands {
 
     /** Applies AND CHAIN and RELEASE. */
     private static void completeTransaction(CommandContext context, boolean chain, boolean release) {
-
         if (chain) {
+            context.getTableLocks().abandonLocks();
             context.getState().getTransaction().beginChained();
         }
         if (release) {

@@ -1,5 +1,8 @@
 package io.blipdb.sql.session.state;
 
+import io.blipdb.sql.type.Collation;
+import io.blipdb.replication.IsolationLevel;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -17,7 +20,6 @@ import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,12 @@ public final class SessionTransaction {
     private CompletableFuture<?> lockRelease = COMPLETED;
     private boolean isExplicit;
     private boolean isAborted;
+
+    /** Whether {@link #characteristics} are those of {@link #beginLockSnapshot}, which the client has not chosen. */
+    private boolean isLockSnapshot;
+
+    private boolean isCommitRequested;
+    private boolean keepsNextCharacteristics;
     private int number;
 
     /** It increases with each transaction. Its random start keeps the ids of all sessions apart. */
@@ -194,11 +202,30 @@ public final class SessionTransaction {
         return chosen != null ? chosen : variables.getStatementSettings().characteristics();
     }
 
-    public void setNextCharacteristics(TransactionCharacteristics nextCharacteristics) {
+    /** Like {@link #getCharacteristics}, but ignores those of {@link #beginLockSnapshot}. */
+    public TransactionCharacteristics getClientCharacteristics() {
+        return isLockSnapshot ? variables.getStatementSettings().characteristics() : getCharacteristics();
+    }
+
+    /** Throws error 1568 if a transaction is open. */
+    public void checkCharacteristicsAssignable() {
         if (isOpen()) {
             throw new SqlException(ErrorCode.CANT_CHANGE_TX_CHARACTERISTICS);
         }
+    }
+
+    public void setNextCharacteristics(TransactionCharacteristics nextCharacteristics) {
+        checkCharacteristicsAssignable();
         this.nextCharacteristics = nextCharacteristics;
+    }
+
+    /** Passes the characteristics of the open transaction to the next one, if the current statement ends it. */
+    public void keepCharacteristics() {
+        if (isOpen()) {
+            TransactionCharacteristics current = getClientCharacteristics();
+            nextCharacteristics = current.equals(variables.getStatementSettings().characteristics()) ? null : current;
+            keepsNextCharacteristics = true;
+        }
     }
 
     /** Applies {@code update} to the characteristics of SET TRANSACTION, if there are any. */
@@ -209,20 +236,22 @@ public final class SessionTransaction {
     }
 
     /**
-     * Commits while no transaction is open. That discards savepoints and, unless {@code keepsNextCharacteristics},
+     * Commits while no transaction is open. That discards savepoints and, unless {@code isBegin},
      * leaves the characteristics of SET TRANSACTION only to AND CHAIN.
      */
-    public void commitUnstarted(boolean keepsNextCharacteristics) {
+    public void commitUnstarted(boolean isBegin) {
         clearSavepoints();
-        if (nextCharacteristics != null && !keepsNextCharacteristics) {
+        if (nextCharacteristics != null && !isBegin) {
             endedCharacteristics = nextCharacteristics;
             nextCharacteristics = null;
         }
     }
 
     /** Only the statement that has ended a transaction can chain or retry it. */
-    public void clearEndedCharacteristics() {
+    public void finishStatement() {
         endedCharacteristics = null;
+        keepsNextCharacteristics = false;
+        isCommitRequested = false;
     }
 
     /** Starts a transaction like the one that has just ended, for AND CHAIN. */
@@ -239,8 +268,21 @@ public final class SessionTransaction {
         }
     }
 
-    /** Makes an explicit transaction commit with the current statement, as enabling autocommit does. */
+    /** Starts the read-only transaction that replaces the locks of LOCK TABLES ... READ LOCAL. */
+    public void beginLockSnapshot() {
+        begin(new TransactionCharacteristics(IsolationLevel.REPEATABLE_READ, true));
+        isLockSnapshot = true;
+    }
+
+    /** Returns whether a transaction is open that commits if the current statement succeeds. */
+    public boolean commitsWithStatement() {
+        return isOpen() && (isCommitRequested || isAutocommitted());
+    }
+
+    /** Makes the transaction commit with the current statement, as enabling autocommit does. */
     public void endWithStatement() {
+        keepCharacteristics();
+        isCommitRequested = true;
         if (isExplicit && transaction == null) {
             clearState();
         } else if (transaction == null) {
@@ -342,7 +384,7 @@ public final class SessionTransaction {
      */
     public CompletableFuture<?> rollbackWithTag(
             Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
-        TransactionCharacteristics ended = getCharacteristics();
+        TransactionCharacteristics ended = getClientCharacteristics();
         getTransaction().rollbackTo(new Savepoint(0));
         checkState(!getTransaction().hasWrites(), "The transaction has writes after a rollback to its start");
         return commit(() -> {
@@ -447,7 +489,7 @@ public final class SessionTransaction {
                     ErrorCode.OUT_OF_RESOURCES,
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
-        String key = name.toLowerCase(Locale.ROOT);
+        String key = createSavepointKey(name);
         if (!savepoints.containsKey(key) && !savepointMemory.tryAddUsage(estimateSavepointBytes(key))) {
             throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "the memory of sessions has no room for a savepoint");
         }
@@ -471,7 +513,7 @@ public final class SessionTransaction {
     }
 
     private void removeSavepointsAfter(String name) {
-        String key = name.toLowerCase(Locale.ROOT);
+        String key = createSavepointKey(name);
         if (!savepoints.containsKey(key)) {
             throw new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "SAVEPOINT", name);
         }
@@ -483,6 +525,11 @@ public final class SessionTransaction {
     private void removeLastSavepoint() {
         savepointMemory.addUsage(
                 -estimateSavepointBytes(savepoints.sequencedKeySet().removeLast()));
+    }
+
+    /** As in MySQL, names ignore case and accents. The suffix keeps trailing spaces significant. */
+    private static String createSavepointKey(String name) {
+        return new String(Collation.UTF8MB3_GENERAL_CI.createSortKey(name + "."), ISO_8859_1);
     }
 
     private static long estimateSavepointBytes(String name) {
@@ -497,8 +544,12 @@ public final class SessionTransaction {
         transaction = null;
         hasSnapshot = false;
         isExplicit = false;
-        endedCharacteristics = characteristics;
-        nextCharacteristics = null;
+        endedCharacteristics = isLockSnapshot ? null : characteristics;
+        isLockSnapshot = false;
+        if (!keepsNextCharacteristics) {
+            nextCharacteristics = null;
+        }
+        keepsNextCharacteristics = false;
         characteristics = null;
         clearSavepoints();
     }

@@ -64,6 +64,16 @@ public record ColumnAssigner(String columnName, SqlType type, boolean isGenerate
     }
 
     /**
+     * Like {@link #assign}, for a value that a statement writes. The other conversions must keep the results that earlier
+     * releases have stored in generated columns and functional indexes.
+     */
+    public @Nullable Object assignWrittenValue(@Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
+        return type.kind() == TypeKind.TIME && !isGenerated && value instanceof String text
+                ? assign(TemporalAssignment.normalizeTimeText(text), source, rowNumber, context)
+                : assign(value, source, rowNumber, context);
+    }
+
+    /**
      * Assigns a part of a document, as JSON_TABLE and JSON_VALUE do: null is SQL NULL, and a string loses its quotes.
      */
     public @Nullable Object assignJsonScalar(JsonValue value, ConversionContext context) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.convert;
 
+import java.util.regex.Matcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.PartialDates;
@@ -26,7 +27,22 @@ final class TemporalAssignment {
     /** MySQL stores a blank string, or a number with a signed exponent, as midnight without a warning. */
     private static final Pattern IGNORED_TIME = Pattern.compile("\\s*|[\\d.]+[eE][+-]\\d+");
 
+    private static final Pattern TIME_WITH_EXPONENT =
+            Pattern.compile("\\s*+-?(\\d++ ++)?\\d*+(:\\d++){0,2}(\\.\\d++)?[eE][+-]?\\d");
+
+    /** A longer number is read as a date. */
+    private static final Pattern LONG_FIRST_FIELD = Pattern.compile("\\s*+-?(\\d{10,11})(?!\\d)");
+
+    private static final Pattern MISSING_HOUR = Pattern.compile("^\\s*+-?(?=:\\d)");
+
     private TemporalAssignment() {}
+
+    /** MySQL reads a missing hour as 0, and stores midnight for an exponent or a first field above 32 bits. */
+    static String normalizeTimeText(String text) {
+        Matcher firstField = LONG_FIRST_FIELD.matcher(text);
+        boolean overflows = firstField.lookingAt() && Long.parseLong(firstField.group(1)) >>> Integer.SIZE != 0;
+        return overflows || TIME_WITH_EXPONENT.matcher(text).lookingAt() ? "0" : MISSING_HOUR.matcher(text).replaceFirst(prefix -> prefix.group() + "0");
+    }
 
     /** Converts for a DATE, DATETIME or TIMESTAMP column. */
     static Object toDate(AssignedValue assigned) {

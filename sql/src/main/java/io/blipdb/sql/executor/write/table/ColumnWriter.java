@@ -90,11 +90,16 @@ public final class ColumnWriter {
 
     /** Returns the value to store. NULL for the AUTO_INCREMENT column of a new row is left for its generator. */
     public @Nullable Object convertValue(@Nullable Object value, SqlType type, WriteContext context) {
-        Object stored = assigner.assign(value, type, context.getRowNumber(), context.getStatement());
+        Object stored = assigner.assignWrittenValue(value, type, context.getRowNumber(), context.getStatement());
         if (stored != null || column.nullable() || (column.isAutoIncrement() && context.isInserting())) {
             return stored;
         }
         context.reportNull(column.name());
+        return getSubstituteValue();
+    }
+
+    /** Returns what replaces an invalid NULL or a missing field. */
+    public Object getSubstituteValue() {
         return column.type().kind() == TypeKind.ENUM ? "" : Values.getImplicitDefault(column.type());
     }
 

@@ -1,12 +1,14 @@
 package io.blipdb.testkit.routing;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.router.core.RouterCounter;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Resumption;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
@@ -18,9 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A read-only transaction sends a request after its node has recovered, while its probe is still running. */
+/** A read-only transaction sends a request while its probe is still running. */
 @Timeout(300)
-class LargeRequestKnownIssuesTest {
+class LargeRequestProbeTest {
     private final Scheduler scheduler = new Scheduler(1);
 
     @AutoClose
@@ -49,32 +51,55 @@ class LargeRequestKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "large_request_waits_for_probe", message = "the number of forwarded frames")
     void largeRequestReachesItsRecoveredNode() {
         assertRequestIsForwarded(1 << 20);
     }
 
-    /** The router stops reading after one chunk, so no later input would start the request. */
     @Test
-    @ExpectedFailure(issue = "large_request_waits_for_probe", message = "the frames after 1 memory limit hits")
-    void largeRequestStartsWhenTheMemoryLimitEndsItsProbe() {
+    void waitingLargeRequestStartsWhenItsNodeRecovers() {
+        Runnable resume = pauseNode();
+        inputFrameCount = 0;
+        var _ = ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "DO '" + "x".repeat(1 << 20) + "'");
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        assertThat(inputFrameCount).as("the frames during the pause").isZero();
+
+        resume.run();
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+
+        assertThat(inputFrameCount).as("the frames after the pause").isPositive();
+    }
+
+    /** The router stops reading after one chunk, so no later input would start the request. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeRequestStartsWhenTheMemoryLimitEndsItsProbe(boolean isNodePaused) {
         router.executeRequest(client, "DO '" + "x".repeat(900_000) + "'");
         for (int count = 2; count < SimulatedRouter.MAX_CONNECTIONS; count++) {
             router.startLogin();
         }
         SimulatedClient other = router.openClient();
         router.pauseNode(nodeId, ScriptedRouter.BLIP_DURATION);
+        Runnable resume = isNodePaused ? pauseNode() : () -> {};
         long freeBytes = SimulatedRouter.MEMORY_LIMIT_BYTES - router.getStatus().heldBytes();
         other.sendBytes(Unpooled.buffer(Math.toIntExact(freeBytes)).writeByte(1));
 
         inputFrameCount = 0;
         client.sendBytes(Unpooled.buffer().writeIntLE(2 << 20).writeZero(FrameSink.MAX_CHUNK_BYTES));
         cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        resume.run();
 
         long hitCount = router.getStatus().counters().getOrDefault(RouterCounter.MEMORY_LIMIT_HITS, 0L);
         assertThat(inputFrameCount)
                 .as("the frames after %d memory limit hits", hitCount)
                 .isPositive();
+    }
+
+    /** Returns the action that resumes the node. */
+    private Runnable pauseNode() {
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        Runnable resume = ProcessFaults.pauseNode(cluster.getNodes().getNode(nodeId));
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        return resume;
     }
 
     private void assertRequestIsForwarded(int literalLength) {
