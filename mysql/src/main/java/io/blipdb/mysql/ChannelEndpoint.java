@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
-import io.blipdb.mysql.authentication.Challenge;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.protocol.ChannelHandshake;
@@ -189,8 +188,7 @@ final class ChannelEndpoint implements FrameListener {
             addStream(streamId, resolveAddress(address), 0).startLogin();
         } else if (requireNonNull(ticketSigner).isAuthentic(signedTicket)) {
             LoginTicket ticket = LoginTicket.decode(SettingsSigner.removeSignature(signedTicket));
-            addStream(streamId, ticket.address(), ticket.connectionId())
-                    .repeatLogin(ticket);
+            addStream(streamId, ticket.address(), ticket.connectionId()).repeatLogin(ticket);
         } else {
             sink.sendFrame(FrameType.CLOSE, streamId);
         }

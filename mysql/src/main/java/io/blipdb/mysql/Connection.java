@@ -1,12 +1,11 @@
 package io.blipdb.mysql;
 
-import java.util.concurrent.TimeUnit;
-import io.blipdb.router.net.SqlSockets;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.router.net.SqlSockets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
@@ -19,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

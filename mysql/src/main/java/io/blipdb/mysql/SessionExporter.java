@@ -1,12 +1,12 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.QueryKillHistory;
 import io.blipdb.mysql.statement.StatementHandle;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.router.protocol.Fields;
 import io.blipdb.router.protocol.Progress;
 import io.blipdb.router.protocol.StateEntry;
 import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.sql.session.QueryKillHistory;
 import io.blipdb.sql.session.RecordAdditions;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SessionMigration;

@@ -108,7 +108,8 @@ record NodeDialer(
             if (input.readableBytes() == HEADER_BYTES + payloadBytes) {
                 ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(payloadBytes);
                 // A node at max_connections still accepts a channel after its error 1040.
-                if (payload.getUnsignedByte(0) == ERROR_HEADER && payload.getUnsignedShortLE(1) != TOO_MANY_CONNECTIONS_ERROR) {
+                if (payload.getUnsignedByte(0) == ERROR_HEADER
+                        && payload.getUnsignedShortLE(1) != TOO_MANY_CONNECTIONS_ERROR) {
                     throw new IOException(payload.skipBytes(ERROR_PREFIX_BYTES).toString(UTF_8));
                 }
                 dialer.startTls(context.channel(), node);

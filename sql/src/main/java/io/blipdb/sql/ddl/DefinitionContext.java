@@ -173,10 +173,7 @@ record DefinitionContext(
         checkAccountExists(editor);
         ParserOptions options = session.getParserOptions();
         String sqlMode = options.replaceModes(getVariableText("sql_mode"));
-        logText(
-                editor,
-                () -> ReplicaClause.replaceValues(session.getStatementText(), options),
-                sqlMode);
+        logText(editor, () -> ReplicaClause.replaceValues(session.getStatementText(), options), sqlMode);
         T result = body.apply(editor);
         if (!session.admitDefinition(
                 editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {

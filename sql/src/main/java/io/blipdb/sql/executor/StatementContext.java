@@ -1,6 +1,5 @@
 package io.blipdb.sql.executor;
 
-import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
@@ -11,6 +10,7 @@ import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.LockedRows;
+import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
 import java.util.Set;

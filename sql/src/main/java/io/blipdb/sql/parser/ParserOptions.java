@@ -1,10 +1,10 @@
 package io.blipdb.sql.parser;
 
-import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The {@code sql_mode} flags that change how text is parsed. */
 public record ParserOptions(

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.ParserOptions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -28,6 +27,7 @@ import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.LockedRows;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
+import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.command.CommandContext;
 import io.blipdb.sql.session.lock.TableLocks;

@@ -1,17 +1,17 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.variable.TransactionCharacteristics;
-import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
+import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import org.jspecify.annotations.Nullable;
 
 /** What each execution of a shared plan requires of its session, besides privileges: write access and unchanged names. */

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.ParserOptions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.session.digest.StatementDigest;
 import io.blipdb.sql.session.lock.SessionLocks;

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
@@ -27,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session as the functions, variables and system tables of one statement see it. */
@@ -120,10 +120,13 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         context.getStatementTime();
         Supplier<Long> wait = () -> context.isReplay() || control.sleep(duration) ? 1L : 0L;
         // With tables, an interruption fails the statement, and the record has that error.
-        StatementInputs inputs = context.usesTransaction() || context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4
+        StatementInputs inputs = context.usesTransaction()
+                        || context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4
                 ? StatementInputs.UNRECORDED
                 : context.getInputs();
-        boolean isComplete = inputs.getValue(new StatementInputs.Source(StatementInputs.Kind.SLEEP_COMPLETION), Long.class, wait) == 1;
+        boolean isComplete =
+                inputs.getValue(new StatementInputs.Source(StatementInputs.Kind.SLEEP_COMPLETION), Long.class, wait)
+                        == 1;
         if (!isComplete && context.usesTransaction()) {
             // The result of SLEEP() could decide which rows the statement returns or changes.
             control.checkInterruption();

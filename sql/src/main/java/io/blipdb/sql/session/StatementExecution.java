@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.tree.ShowStatement;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -15,6 +14,7 @@ import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.digest.ConflictHistory;
 import io.blipdb.sql.session.plan.ImplicitCommitException;
@@ -593,7 +593,9 @@ final class StatementExecution {
                     session, List.of(), request.getReplayCount(), (replayCount, replayFailure) -> {
                         setSuspended(false);
                         if (replayFailure == null) {
-                            session.startStatement(request.createRepetition(replayCount), control.isInterrupted() && !onlyEndsTransaction());
+                            session.startStatement(
+                                    request.createRepetition(replayCount),
+                                    control.isInterrupted() && !onlyEndsTransaction());
                         } else {
                             sendError(Failures.preventsReplay(replayFailure) ? replayFailure : conflict);
                         }
@@ -620,13 +622,15 @@ final class StatementExecution {
                     ? error
                     : ConflictErrors.describeConflict(conflict, catalog, session.getAccount(catalog));
         }
+        // MySQL refuses such a write before it starts a transaction.
+        boolean isRefusedWrite = error.getCode() == ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION;
         if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
-            if (error.getCode() == ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION) {
-                // MySQL refuses the write before it starts a transaction.
+            if (isRefusedWrite) {
                 transaction.keepCharacteristics();
             }
             transaction.rollback();
-        } else if (!transaction.hasSnapshot()) {
+        } else if (!transaction.hasSnapshot()
+                || (isRefusedWrite && takesFirstSnapshot && request.findReplay() == null)) {
             transaction.discardSnapshot();
         } else {
             transaction.getTransaction().cancelStatement();

@@ -1,6 +1,5 @@
 package io.blipdb.testkit.differential;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

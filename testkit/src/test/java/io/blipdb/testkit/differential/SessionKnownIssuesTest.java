@@ -2,7 +2,6 @@ package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -11,10 +10,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs in which name resolution or a dump differs from a real MySQL 8.4. */
+/** Open bugs in which transaction state, name resolution or an import differs from a real MySQL 8.4. */
 @Execution(ExecutionMode.SAME_THREAD)
 @Timeout(300)
 class SessionKnownIssuesTest {
@@ -24,6 +21,33 @@ class SessionKnownIssuesTest {
     @BeforeAll
     static void startServers(@TempDir Path directory) throws IOException {
         servers = new ServerComparison(directory);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "access_mode_refuses_valid_statement", message = "MySQL: 1 affected, BlipDB: error 1792")
+    void readOnlyTransactionWritesATemporaryTable() throws Exception {
+        servers.assertSameResult(
+                "CREATE TEMPORARY TABLE seat (id INT); START TRANSACTION READ ONLY; INSERT INTO seat VALUES (1)");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "access_mode_refuses_valid_statement", message = "MySQL: 1 affected, BlipDB: error 1792")
+    void showCollationEndsTheNextAccessMode() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; SHOW COLLATION; INSERT INTO seat VALUES (1)");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "malformed_time_gets_other_value", message = "MySQL: \\[00:00:00], BlipDB: \\[838:59:59]")
+    void largeTimeWithInvalidMinutesIsStoredAsMidnight() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (hold TIME); INSERT IGNORE INTO seat VALUES ('4294967295'); SELECT CONCAT(hold) FROM seat");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "malformed_time_gets_other_value", message = "MySQL: \\[00:10:00], BlipDB: \\[null]")
+    void timeWithoutAnHourIsCast() throws Exception {
+        servers.assertSameResult("SELECT CONCAT(CAST(':10' AS TIME))");
     }
 
     @Test

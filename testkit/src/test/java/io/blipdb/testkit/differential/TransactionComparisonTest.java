@@ -1,9 +1,9 @@
 package io.blipdb.testkit.differential;
 
-import org.junit.jupiter.api.Test;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -114,17 +114,29 @@ class TransactionComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"BEGIN", "COMMIT AND CHAIN", "ROLLBACK AND CHAIN", "SET autocommit = 1; UNLOCK TABLES", "CREATE TEMPORARY TABLE sale (id INT); UNLOCK TABLES"})
+    @ValueSource(
+            strings = {
+                "BEGIN",
+                "COMMIT AND CHAIN",
+                "ROLLBACK AND CHAIN",
+                "SET autocommit = 1; UNLOCK TABLES",
+                "CREATE TEMPORARY TABLE sale (id INT); UNLOCK TABLES"
+            })
     void snapshotOfReadLocalDoesNotChangeTheAccessMode(String script) throws Exception {
-        servers.assertSameResult("CREATE TABLE seat (id INT); SET autocommit = 0; LOCK TABLES seat READ LOCAL; " + script + "; INSERT INTO seat VALUES (1)");
+        servers.assertSameResult("CREATE TABLE seat (id INT); SET autocommit = 0; LOCK TABLES seat READ LOCAL; "
+                + script + "; INSERT INTO seat VALUES (1)");
     }
 
-    @Test
-    void refusedWriteKeepsTheNextAccessMode() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusedWriteStartsNoTransaction(int autocommit) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             var session = connector.openSession();
-            return session.executeScript("CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; INSERT INTO seat VALUES (1)")
-                    + session.executeScript("INSERT INTO seat VALUES (2)");
+            session.executeStatement("SET autocommit = " + autocommit);
+            return session.executeScript(
+                            "CREATE TABLE seat (id INT); SET TRANSACTION READ ONLY; INSERT INTO seat VALUES (1)")
+                    + session.executeScript("INSERT INTO seat VALUES (2)")
+                    + session.executeScript("SET TRANSACTION READ WRITE");
         });
     }
 

@@ -1,10 +1,10 @@
 package io.blipdb.testkit.interleaving;
 
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.session.Session;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +57,8 @@ class KillQueryTest {
                 .as("the killed statement")
                 .isEqualTo(1317);
         cluster.executeScript(first, "COMMIT");
-        assertThat(cluster.executeStatement(second, "SELECT id FROM event WHERE price = 7").listKeys()).containsExactly("20");
+        assertThat(cluster.executeStatement(second, "SELECT id FROM event WHERE price = 7")
+                        .listKeys())
+                .containsExactly("20");
     }
 }

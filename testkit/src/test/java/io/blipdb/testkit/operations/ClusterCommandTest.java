@@ -29,7 +29,8 @@ class ClusterCommandTest {
 
             runBlipDb(0, "cluster", "stop", "--data-dir", directory);
             assertThat(runBlipDb(1, "cluster", "status", "--data-dir", directory))
-                    .containsPattern("router .* stopped").containsPattern("node1 .* stopped");
+                    .containsPattern("router .* stopped")
+                    .containsPattern("node1 .* stopped");
             runBlipDb(0, "cluster", "start", "--data-dir", directory);
 
             assertThat(executeSql(node, "SELECT id FROM shop.bookings")).containsExactly("7");

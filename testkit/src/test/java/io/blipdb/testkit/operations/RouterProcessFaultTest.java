@@ -126,7 +126,9 @@ class RouterProcessFaultTest {
             }
             routers.start();
             // A login gets 1040 while only the channels of the full nodes are healthy.
-            Operator.waitUntil("a login succeeds", () -> tryOpenConnection(routers.listClientEndpoints().getFirst()));
+            Operator.waitUntil(
+                    "a login succeeds",
+                    () -> tryOpenConnection(routers.listClientEndpoints().getFirst()));
             Connection session = connections.getLast();
             executeScript(session, "CREATE DATABASE shop; CREATE TABLE shop.seat (id INT); SELECT * FROM shop.seat");
             cluster.getNodes().getFirst().kill();

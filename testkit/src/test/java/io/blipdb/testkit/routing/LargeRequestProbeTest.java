@@ -1,8 +1,5 @@
 package io.blipdb.testkit.routing;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.router.core.RouterCounter;
@@ -12,6 +9,7 @@ import io.blipdb.router.protocol.Resumption;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read-only transaction sends a request while its probe is still running. */
 @Timeout(300)

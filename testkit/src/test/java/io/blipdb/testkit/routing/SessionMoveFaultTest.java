@@ -1,6 +1,5 @@
 package io.blipdb.testkit.routing;
 
-import java.util.function.Supplier;
 import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -502,19 +502,26 @@ class SessionMoveFaultTest {
         String id = router.executeRequest(client, "SELECT CONNECTION_ID()").getFirst();
         int nodeId = findClientNodeId();
         router.executeRequest(client, "BEGIN; UPDATE job SET status = 2");
-        CompletableFuture<Response> sleep = ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "SELECT SLEEP(0), SLEEP(200)");
+        CompletableFuture<Response> sleep =
+                ScriptedRouter.sendCommand(client, SimulatedClient.COM_QUERY, "SELECT SLEEP(0), SLEEP(200)");
         cluster.runFor(Duration.ofMillis(100));
         router.executeRequest(router.openClient(), "KILL QUERY " + id);
-        assertThat(router.awaitResponse(sleep).errorNumber()).as("the error of SLEEP").isZero();
+        assertThat(router.awaitResponse(sleep).errorNumber())
+                .as("the error of SLEEP")
+                .isZero();
         router.pauseNode(nodeId, BLIP_DURATION);
 
-        assertThat(router.tryRequest(client, "COMMIT").errorNumber()).as("the error of COMMIT").isZero();
+        assertThat(router.tryRequest(client, "COMMIT").errorNumber())
+                .as("the error of COMMIT")
+                .isZero();
     }
 
     @Test
     void greetedLoginMovesToAFullNode() {
-        Supplier<List<Integer>> connectionCounts = () -> IntStream.range(0, cluster.getNodes().getNodes().size())
-                .mapToObj(id -> cluster.getProcess(id).getConnectionCount()).toList();
+        Supplier<List<Integer>> connectionCounts =
+                () -> IntStream.range(0, cluster.getNodes().getNodes().size())
+                        .mapToObj(id -> cluster.getProcess(id).getConnectionCount())
+                        .toList();
         List<Integer> initialCounts = connectionCounts.get();
         CompletableFuture<Response> login = router.startLogin();
         // The steps of waitUntil can contain a whole login.
@@ -529,9 +536,13 @@ class SessionMoveFaultTest {
             cluster.getProcess(nodeId).exhaustConnectionLimit();
         }
 
-        assertThat(router.awaitResponse(login).errorNumber()).as("the moved login").isZero();
+        assertThat(router.awaitResponse(login).errorNumber())
+                .as("the moved login")
+                .isZero();
         assertThat(router.getFailoverMoveCount()).isPositive();
-        assertThat(router.awaitResponse(router.startLogin()).errorNumber()).as("a new login").isEqualTo(1040);
+        assertThat(router.awaitResponse(router.startLogin()).errorNumber())
+                .as("a new login")
+                .isEqualTo(1040);
     }
 
     @Test

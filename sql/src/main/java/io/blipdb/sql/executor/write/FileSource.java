@@ -154,9 +154,7 @@ public record FileSource(
         if (isRequiredTimestamp(column)) {
             return computeCurrentTime(writer, context);
         }
-        return column.nullable() && writer.getConstantDefault() == null
-                ? null
-                : writer.getSubstituteValue();
+        return column.nullable() && writer.getConstantDefault() == null ? null : writer.getSubstituteValue();
     }
 
     private static boolean isRequiredTimestamp(Column column) {

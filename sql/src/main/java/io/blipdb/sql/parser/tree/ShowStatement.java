@@ -33,7 +33,17 @@ public sealed interface ShowStatement extends Statement {
     default boolean isTransactional() {
         return this instanceof ShowListing listing
                 && switch (listing.kind()) {
-                    case DATABASES, TABLES, TABLE_STATUS, COLUMNS, INDEXES, CHARACTER_SETS, COLLATIONS, TRIGGERS, EVENTS, PROCEDURE_STATUS, FUNCTION_STATUS -> true;
+                    case DATABASES,
+                            TABLES,
+                            TABLE_STATUS,
+                            COLUMNS,
+                            INDEXES,
+                            CHARACTER_SETS,
+                            COLLATIONS,
+                            TRIGGERS,
+                            EVENTS,
+                            PROCEDURE_STATUS,
+                            FUNCTION_STATUS -> true;
                     default -> false;
                 };
     }

@@ -2,7 +2,6 @@ package io.blipdb.sql.session.command;
 
 import com.google.common.base.Stopwatch;
 import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -25,7 +24,6 @@ import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
-import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,14 +1,13 @@
 package io.blipdb.sql.session.state;
 
-import io.blipdb.sql.type.Collation;
-import io.blipdb.replication.IsolationLevel;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -18,6 +17,7 @@ import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.TransactionCharacteristics;
+import io.blipdb.sql.type.Collation;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -223,7 +223,8 @@ public final class SessionTransaction {
     public void keepCharacteristics() {
         if (isOpen()) {
             TransactionCharacteristics current = getClientCharacteristics();
-            nextCharacteristics = current.equals(variables.getStatementSettings().characteristics()) ? null : current;
+            nextCharacteristics =
+                    current.equals(variables.getStatementSettings().characteristics()) ? null : current;
             keepsNextCharacteristics = true;
         }
     }

@@ -67,7 +67,8 @@ public record ColumnAssigner(String columnName, SqlType type, boolean isGenerate
      * Like {@link #assign}, for a value that a statement writes. The other conversions must keep the results that earlier
      * releases have stored in generated columns and functional indexes.
      */
-    public @Nullable Object assignWrittenValue(@Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
+    public @Nullable Object assignWrittenValue(
+            @Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
         return type.kind() == TypeKind.TIME && !isGenerated && value instanceof String text
                 ? assign(TemporalAssignment.normalizeTimeText(text), source, rowNumber, context)
                 : assign(value, source, rowNumber, context);

@@ -1,6 +1,5 @@
 package io.blipdb.sql.type.convert;
 
-import java.util.regex.Matcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.PartialDates;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,9 @@ final class TemporalAssignment {
     static String normalizeTimeText(String text) {
         Matcher firstField = LONG_FIRST_FIELD.matcher(text);
         boolean overflows = firstField.lookingAt() && Long.parseLong(firstField.group(1)) >>> Integer.SIZE != 0;
-        return overflows || TIME_WITH_EXPONENT.matcher(text).lookingAt() ? "0" : MISSING_HOUR.matcher(text).replaceFirst(prefix -> prefix.group() + "0");
+        return overflows || TIME_WITH_EXPONENT.matcher(text).lookingAt()
+                ? "0"
+                : MISSING_HOUR.matcher(text).replaceFirst(prefix -> prefix.group() + "0");
     }
 
     /** Converts for a DATE, DATETIME or TIMESTAMP column. */
