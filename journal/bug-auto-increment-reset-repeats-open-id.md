@@ -1,10 +1,16 @@
 # Resetting AUTO_INCREMENT repeats the id of an open transaction
 
-**Found by** an independent test of fixes. Still open; no fix was tried.
+**Found by** an independent test of fixes.
 
 **Symptom.** A transaction inserts a row and gets id 2. Another session runs `ALTER TABLE ... AUTO_INCREMENT = 1`, inserts, and gets id 2 too. The first gets 1213 at `COMMIT`.
 If the first has locked its key, as in the test, the second insert waits for it instead and can get 1205. In MySQL the `ALTER TABLE` waits, and the second id is 3.
 
 **Cause.** The reset does not wait for open writers, and continues after the highest committed id.
 
-**Test.** `DefinitionKnownIssuesTest.autoIncrementResetSkipsTheIdOfAnOpenTransaction`, which is expected to fail.
+**Partial fix.** A reset that lowers the counter waits for the insert locks above the highest committed id. Other DDL waits behind it, as behind a `DROP TABLE`.
+
+**Still open.** That was tried for all tables, and fails for those without a secondary index: an insert of only generated keys takes no lock through the log, so no other node
+knows of it. Such a lock would add a round to each of those inserts. Never lowering the counter would break the usual reset after a `DELETE`. The wait also ends after two rounds, so constant inserts can still get 1213. Asking every node
+for the ids of its open transactions remains to be tried.
+
+**Tests.** `autoIncrementResetSkipsTheIdOfAnOpenTransaction` in `DefinitionLockTest` and, as an expected failure, in `DefinitionKnownIssuesTest`.

@@ -1,4 +1,4 @@
-# DDL changes a table that its session has not locked (open)
+# DDL changes a table that its session has not locked
 
 **Found by** an independent test of table locks, which confirmed an earlier report. Release 0.2.0 has it too.
 
@@ -7,6 +7,8 @@ gives 1100. So do `CREATE VIEW` and `DROP DATABASE`, where it gives 1192.
 
 **Cause.** `TableLocks.checkTableIsLocked` is not called for DDL.
 
-**Open.** No fix was tried.
+**Fix.** `LockedDefinition` checks the tables that a schema statement names, and refuses DDL on views and databases. The session's list of locked tables follows renames and drops, which used to end all checks.
 
-**Test.** `DefinitionKnownIssuesTest.lockTablesRefusesDdlOnOtherTables`.
+**Cost.** A script that relied on such DDL now fails, as it does in MySQL.
+
+**Test.** `DefinitionLockComparisonTest.lockTablesRefusesDdlOnOtherTables`.

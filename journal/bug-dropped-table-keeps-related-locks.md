@@ -1,4 +1,4 @@
-# A dropped table keeps the locks of its related tables (open)
+# A dropped table keeps the locks of its related tables
 
 **Found by** an independent test of the [insert locks](bug-read-committed-lock-misses-open-insert.md), before their release.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `DROP TABLE` releases no table lock. That matters since a lock [extends through foreign keys](bug-table-lock-deadlocks-through-foreign-key.md).
 
-**Open.** No fix was tried. It must tell a dropped table from a renamed one, which keeps its lock.
+**Fix.** `TableLocks.recordDrop` releases all locks with the last named table. No cost is known.
 
-**Test.** `LockConflictKnownIssuesTest.dropOfTheOnlyLockedTableUnlocksItsParent`.
+**Test.** `DefinitionLockTest.dropOfTheOnlyLockedTableUnlocksItsParent`.

@@ -6,6 +6,6 @@
 
 **Cause.** Since [an earlier fix](bug-graceful-stop-cancels-schema-change.md), any close ended the session and left its change to `SchemaChangeRecovery`.
 
-**Fix.** The session finishes the change before it ends, unless its node stops. The locks of a node that stops or fails still end before another node has finished the change.
+**Fix.** The session finishes the change before it ends, unless its node stops. The locks of a node that stops or fails have [their own fix](bug-node-failure-frees-named-lock-during-schema-change.md).
 
 **Test.** `DefinitionInterruptionTest.namedLockOfAClosedConnectionLastsUntilItsChangeEnds`.

@@ -6,6 +6,8 @@
 
 **Cause.** The lock ends with the node's eviction, but another node continues the change. [The fix for a closed connection](bug-named-lock-ends-before-schema-change.md) needs a running node.
 
-**Open.** No fix was tried. A pending change would have to record its session's locks and keep them, or be cancelled with them.
+**Fix.** A pending change records its connection id. That connection's named locks stay valid, and a restarted node keeps their rows, until the change is published or has failed.
 
-**Test.** `DefinitionKnownIssuesTest.schemaChangeDoesNotOutlastTheNamedLockOfItsSession`, an expected failure.
+**Cost.** Waiters wait for the rest of the change. A node of an earlier release ignores the id, so the fix is complete only after the upgrade.
+
+**Test.** `DefinitionLockTest.schemaChangeDoesNotOutlastTheNamedLockOfItsSession`.

@@ -1,4 +1,4 @@
-# A READ lock on a child refuses writes of its parent (open)
+# A READ lock on a child refuses writes of its parent
 
 **Found by** an independent test of the [insert locks](bug-read-committed-lock-misses-open-insert.md), before their release.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The check for 1099 also covers the tables that a statement reaches only by a cascade.
 
-**Open.** No fix was tried.
+**Fix.** The check skips those tables. The parent's `WRITE` lock already locks them exclusively. No cost is known.
 
-**Test.** `LockConflictKnownIssuesTest.parentIsUpdatedWhileItsCascadeTargetIsLockedForReading`.
+**Test.** `DefinitionLockTest.parentIsWrittenWhileItsCascadeTargetIsLockedForReading`.

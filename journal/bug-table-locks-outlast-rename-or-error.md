@@ -1,6 +1,6 @@
 # Table locks outlast a rename or an error
 
-**Found by** an independent test of DDL. **Open**; no fix was tried.
+**Found by** an independent test of DDL.
 
 **Symptom.** Other sessions get 1205 where MySQL 8.4 lets them proceed: for the old, intermediate or refused name of a rename under `LOCK TABLES`, and for a
 locked table after its holder's next `LOCK TABLES` has failed with 1146.
@@ -8,4 +8,6 @@ locked table after its holder's next `LOCK TABLES` has failed with 1146.
 **Cause.** [A rename locks each new name](bug-rename-releases-table-lock.md) and releases none. That fix stays, because without it other sessions write the locked table.
 `LOCK TABLES` fails while it is planned, before it releases anything.
 
-**Test.** `DefinitionKnownIssuesTest.renameLeavesNoLockOnAnUnusedName` and `failedLockTablesReleasesTheEarlierLocks`.
+**Fix.** After a rename, the session releases the names that none of its locked tables has. The failed `LOCK TABLES` is still open.
+
+**Tests.** `DefinitionLockComparisonTest.renameLeavesNoLockOnAnUnusedName` and `DefinitionKnownIssuesTest.failedLockTablesReleasesTheEarlierLocks`.

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param nextKey the primary key at which the phase continues, or empty at its start
  * @param rowCount the rows visited in this phase
  * @param batchCount the batches committed in all phases
- * @param failure the error with which the change was cancelled, kept for the session that started it
+ * @param failure the error with which the change was cancelled, kept for the session that started it. From
+ *     cluster version 4 it is stored first, and a change that has one is never published.
  */
 public record Progress(
         Phase phase,
@@ -32,7 +33,11 @@ public record Progress(
     }
 
     /** A stored {@link SqlException}. */
-    public record Failure(ErrorCode code, String message) {}
+    public record Failure(ErrorCode code, String message) {
+        public SqlException toException() {
+            return SqlException.withMessage(code, message);
+        }
+    }
 
     public static Progress startPhase(Phase phase, long batchCount) {
         return new Progress(phase, new byte[0], 0, batchCount, null);
@@ -40,7 +45,16 @@ public record Progress(
 
     /** Returns null once the change is published. */
     public static @Nullable Progress readFrom(Transaction transaction, int changeId) {
-        byte[] stored = transaction.get(CatalogKeys.encodeProgressKey(changeId), ColumnMask.ALL, LockMode.PLAIN);
+        return decodeProgress(transaction.get(CatalogKeys.encodeProgressKey(changeId), ColumnMask.ALL, LockMode.PLAIN));
+    }
+
+    /** Returns whether the change has a failure. That is final, so the read is not certified. */
+    public static boolean hasFailed(Transaction transaction, int changeId) {
+        Progress progress = decodeProgress(transaction.getUncertified(CatalogKeys.encodeProgressKey(changeId)));
+        return progress != null && progress.failure != null;
+    }
+
+    private static @Nullable Progress decodeProgress(byte @Nullable [] stored) {
         return stored == null ? null : CatalogCodec.decodeRecord(stored, Progress.class);
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param loggedStatement what the binary log gets when the change is published; null while that is off
  * @param clusterId the cluster in which a client asked for the change; null for a migration, and in the records of
  *     earlier releases
+ * @param connectionId the connection of that client, whose named locks last until the change ends; null likewise
  */
 public record SchemaChange(
         int id,
@@ -27,7 +28,8 @@ public record SchemaChange(
         @Nullable Boolean keepsZeroIds,
         @Nullable Integer migrationId,
         @Nullable LoggedStatement loggedStatement,
-        @Nullable Long clusterId) {
+        @Nullable Long clusterId,
+        @Nullable Long connectionId) {
     public boolean isMigration() {
         return migrationId != null;
     }

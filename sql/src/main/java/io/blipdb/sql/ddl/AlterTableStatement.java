@@ -42,6 +42,8 @@ final class AlterTableStatement {
                 statement.name(), statement.isIndexStatement() ? Privilege.INDEX : Privilege.ALTER);
         for (AlterAction action : statement.actions()) {
             if (action instanceof AlterAction.RenameTo(TableName newName)) {
+                context.authorizeTable(statement.name(), Privilege.DROP);
+                context.authorizeTable(newName, Privilege.CREATE, Privilege.INSERT);
                 TableStatements.lockNewName(statement.name(), newName, context);
             }
         }
@@ -118,8 +120,7 @@ final class AlterTableStatement {
             if (action instanceof AlterAction.SetOptions(TableOptions options)) {
                 TableStatements.initializeCounter(editor, target, options);
             } else if (action instanceof AlterAction.RenameTo(TableName requestedName)) {
-                context.authorizeTable(statement.name(), Privilege.DROP);
-                newName = context.authorizeTable(requestedName, Privilege.CREATE, Privilege.INSERT);
+                newName = context.names().resolveTable(requestedName);
             }
         }
         if (!newName.equals(table.getQualifiedName())) {
@@ -141,7 +142,8 @@ final class AlterTableStatement {
                 session.hasSqlMode(RowConverter.KEEP_ZERO_MODE),
                 null,
                 editor.findLoggedStatement(),
-                context.transactions().manager().getClusterId());
+                context.transactions().manager().getClusterId(),
+                session.getSession().getConnectionId());
     }
 
     /** INSTANT demands that no row is visited, and INPLACE that no value is converted. */

@@ -1,5 +1,8 @@
 package io.blipdb.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
@@ -7,6 +10,7 @@ import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.online.LoadProbe;
 import io.blipdb.sql.ddl.online.NodeLoadProbe;
@@ -17,8 +21,10 @@ import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
@@ -113,13 +119,27 @@ public final class CatalogService implements AutoCloseable {
                                         context,
                                         sink,
                                         names,
-                                        transactions,
+                                        transactions.withLockWaitTimeout(getLockWaitTimeout(context)),
                                         loadProbe,
                                         () -> isClosed,
                                         !(statement instanceof AccountStatement))
                                 .enableInterruption());
             }
         };
+    }
+
+    private static Duration getLockWaitTimeout(StatementContext context) {
+        return Duration.ofSeconds((Long) requireNonNull(context.getSession()
+                .getSystemVariable(VariableScope.SESSION, "lock_wait_timeout")
+                .value()));
+    }
+
+    /** Returns whether a change that the connection has started may be published after the snapshot of {@code transaction}. */
+    public boolean hasRunningChange(Transaction transaction, long connectionId) {
+        return transactions.cache().getCatalog(transaction).getChangingTables().stream()
+                .map(table -> requireNonNull(table.getPendingChange()))
+                .anyMatch(change -> Objects.equals(change.connectionId(), connectionId)
+                        && !Progress.hasFailed(transaction, change.id()));
     }
 
     @Override

@@ -95,9 +95,11 @@ public final class SqlEngine implements AutoCloseable {
         planCache = new PlanCache(new StatementPlanner(
                 transactionManager, catalogService, workers::executeOnPlatformThread, passwordCipher));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
-        namedLocks =
-                new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
-        tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix());
+        namedLocks = new NamedLockService(
+                transactionManager,
+                Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID),
+                catalogService::hasRunningChange);
+        tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), (_, _) -> false);
         spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());

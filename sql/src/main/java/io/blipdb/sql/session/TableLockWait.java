@@ -30,7 +30,7 @@ final class TableLockWait {
         TableLocks locks = session.getTableLocks();
         Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
         for (TableUse use : plan.tableUses()) {
-            locks.checkTableIsLocked(use, latestCatalog);
+            locks.checkTableIsLocked(use);
             TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
             boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());
             TableLock laterLock = mayWait ? null : locks.findExcludingLock(latestCatalog, use);

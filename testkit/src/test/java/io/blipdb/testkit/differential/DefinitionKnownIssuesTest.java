@@ -62,50 +62,13 @@ class DefinitionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "ddl_ignores_lock_wait_timeout", message = "MySQL: error 1205, BlipDB: 0 affected")
-    void dropOfATableWithALockedRowTimesOut() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            session.executeScript("CREATE TABLE seat (id INT PRIMARY KEY) SELECT 1 AS id; SET lock_wait_timeout = 1");
-            // The server ends the idle holder after wait_timeout, which releases its lock.
-            connector.openSession().executeScript("BEGIN; SELECT * FROM seat FOR UPDATE; SET wait_timeout = 15");
-            return session.executeScript("DROP TABLE seat");
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "RENAME TABLE draft TO staged, staged TO seat",
-                "ALTER TABLE draft DROP missing, RENAME TO staged"
-            })
-    @ExpectedFailure(issue = "table_locks_outlast_rename_or_error", message = "MySQL: 0 affected, BlipDB: error 1205")
-    void renameLeavesNoLockOnAnUnusedName(String rename) throws Exception {
-        compareAfterLockedStatement(rename, "CREATE TABLE staged (id INT)");
-    }
-
-    @Test
     @ExpectedFailure(issue = "table_locks_outlast_rename_or_error", message = "MySQL: \\[], BlipDB: error 1205")
     void failedLockTablesReleasesTheEarlierLocks() throws Exception {
-        compareAfterLockedStatement("LOCK TABLES missing READ", "SELECT * FROM draft");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "DROP TABLE seat",
-                "TRUNCATE seat",
-                "ALTER TABLE seat ADD price INT",
-                "RENAME TABLE seat TO sale",
-                "CREATE TABLE sale (id INT)",
-                "CREATE VIEW sale AS SELECT 1"
-            })
-    @ExpectedFailure(issue = "ddl_changes_unlocked_table", message = "MySQL: error (1100|1192), BlipDB: 0 affected")
-    void lockTablesRefusesDdlOnOtherTables(String ddl) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            session.executeScript("CREATE TABLE draft (id INT); CREATE TABLE seat (id INT); LOCK TABLES draft WRITE");
-            return session.executeScript(ddl);
+            connector
+                    .openSession()
+                    .executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; LOCK TABLES missing READ");
+            return connector.openSession().executeScript("SET lock_wait_timeout = 1; SELECT * FROM draft");
         });
     }
 
@@ -123,13 +86,6 @@ class DefinitionKnownIssuesTest {
                     SELECT id FROM new_sale""");
             connector.openSession().executeScript("CREATE OR REPLACE VIEW sale AS SELECT id FROM new_sale");
             return session.executeScript("INSERT INTO sale VALUES (1); COMMIT; SELECT COUNT(*) FROM sale");
-        });
-    }
-
-    private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            connector.openSession().executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; " + holderSql);
-            return connector.openSession().executeScript("SET lock_wait_timeout = 1; " + otherSql);
         });
     }
 }

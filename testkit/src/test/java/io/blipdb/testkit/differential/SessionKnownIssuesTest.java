@@ -81,18 +81,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "alter_rename_checks_privileges_late", message = "MySQL: error 1142, BlipDB: error 1146")
-    void alterTableChecksRenamePrivilegesBeforeExistence() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            session.executeStatement("CREATE USER migrator");
-            session.executeStatement("GRANT ALTER, DROP ON %s.* TO migrator"
-                    .formatted(session.connection().getCatalog()));
-            return connector.openSession("migrator").executeScript("ALTER TABLE missing RENAME TO seat");
-        });
-    }
-
-    @Test
     @ExpectedFailure(issue = "dumped_label_loses_carriage_return", message = "MySQL: true, BlipDB: false")
     void copiedViewKeepsALabelWithALineBreak() throws Exception {
         servers.assertSameResult("mysql", "", connector -> {

@@ -129,23 +129,6 @@ class LockConflictKnownIssuesTest {
         assertNoErrors(List.of(startStatement(second, "INSERT INTO ticket VALUES (2, 10, 7)")));
     }
 
-    @Test
-    @ExpectedFailure(issue = "dropped_table_keeps_related_locks", message = "the errors.*1205")
-    void dropOfTheOnlyLockedTableUnlocksItsParent() {
-        cluster.executeScript(first, "LOCK TABLES ticket WRITE; DROP TABLE ticket");
-        cluster.executeStatement(second, "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1");
-
-        assertNoErrors(List.of(startStatement(second, "UPDATE event SET price = 1")));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "read_locked_child_refuses_parent_write", message = "the errors.*1099")
-    void parentIsUpdatedWhileItsCascadeTargetIsLockedForReading() {
-        cluster.executeStatement(first, "LOCK TABLES event WRITE, ticket READ");
-
-        assertNoErrors(List.of(startStatement(first, "UPDATE event SET price = 1")));
-    }
-
     /** Returns once {@code sql} has ended or waits for a lock. */
     private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
         CompletableFuture<Response> response = connection.submitStatement(sql);

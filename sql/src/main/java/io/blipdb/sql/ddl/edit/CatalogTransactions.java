@@ -1,11 +1,13 @@
 package io.blipdb.sql.ddl.edit;
 
+import com.google.common.collect.Comparators;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCache;
 import java.time.Duration;
@@ -18,17 +20,32 @@ import java.util.function.Function;
  * Executes changes of the catalog. Thread-safe.
  *
  * @param interruptCheck throws to cancel an edit whose commit has not started
+ * @param lockWaitTimeout how long an edit waits for another edit or a row lock
  */
-public record CatalogTransactions(TransactionManager manager, CatalogCache cache, Runnable interruptCheck) {
+public record CatalogTransactions(
+        TransactionManager manager, CatalogCache cache, Runnable interruptCheck, Duration lockWaitTimeout) {
     /** Every member holds the whole catalog in its heap, both encoded and decoded. */
     private static final int HEAP_BYTES_PER_CATALOG_BYTE = 3;
 
+    /** An edit that waits for a row lock blocks all other edits, so a longer wait continues in short attempts. */
+    private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(50);
+
+    private static final Duration LATER_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
     public CatalogTransactions(TransactionManager manager, CatalogCache cache) {
-        this(manager, cache, () -> {});
+        this(manager, cache, () -> {}, FIRST_ATTEMPT_TIMEOUT);
     }
 
     public CatalogTransactions withInterruptCheck(Runnable check) {
-        return new CatalogTransactions(manager, cache, check);
+        return new CatalogTransactions(manager, cache, check, lockWaitTimeout);
+    }
+
+    public CatalogTransactions withLockWaitTimeout(Duration timeout) {
+        return new CatalogTransactions(manager, cache, interruptCheck, timeout);
+    }
+
+    public CatalogTransactions withDefaultLockWaitTimeout() {
+        return withLockWaitTimeout(FIRST_ATTEMPT_TIMEOUT);
     }
 
     /**
@@ -38,14 +55,6 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      */
     public <T> T executeEdit(Function<CatalogEditor, T> body) {
         return executeTransaction(transaction -> applyEdit(createEditor(transaction), body));
-    }
-
-    /** Like {@link #executeEdit(Function)}, but waits at most {@code lockWaitTimeout} for another edit or a row lock. */
-    public <T> T executeEdit(Duration lockWaitTimeout, Function<CatalogEditor, T> body) {
-        return executeTransaction(transaction -> {
-            transaction.setLockWaitTimeout(lockWaitTimeout);
-            return applyEdit(createEditor(transaction), body);
-        });
     }
 
     /**
@@ -83,6 +92,7 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
             transaction.setStatementKind(StatementKind.APPEND);
             T result = executeStatement(transaction, rowWriter);
             transaction.setStatementKind(StatementKind.QUERY);
+            transaction.setLockWaitTimeout(Comparators.min(lockWaitTimeout, FIRST_ATTEMPT_TIMEOUT));
             executeStatement(
                     transaction, _ -> applyEdit(createEditor(transaction), editor -> edit.apply(editor, result)));
             return result;
@@ -90,8 +100,21 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
     }
 
     private <T> T executeTransaction(Function<Transaction, T> body) {
-        return BlockingTransactions.executeStatements(
-                manager, IsolationLevel.SERIALIZABLE, transaction -> executeStatement(transaction, body));
+        Duration remainingTime = lockWaitTimeout;
+        for (Duration limit = FIRST_ATTEMPT_TIMEOUT; ; limit = LATER_ATTEMPT_TIMEOUT) {
+            Duration timeout = Comparators.min(remainingTime, limit);
+            try {
+                return BlockingTransactions.executeStatements(manager, IsolationLevel.SERIALIZABLE, transaction -> {
+                    transaction.setLockWaitTimeout(timeout);
+                    return executeStatement(transaction, body);
+                });
+            } catch (TransactionException failure) {
+                remainingTime = remainingTime.minus(timeout);
+                if (failure.getReason() != TransactionException.Reason.LOCK_WAIT_TIMEOUT || remainingTime.isZero()) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     private <T> T executeStatement(Transaction transaction, Function<Transaction, T> body) {

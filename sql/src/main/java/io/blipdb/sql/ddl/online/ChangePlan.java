@@ -8,6 +8,7 @@ import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.executor.write.table.WriteContext;
@@ -90,9 +91,18 @@ final class ChangePlan implements RowChangeListener {
     @Override
     public void onRowChange(
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
-        @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
-        if (targetRow != null) {
-            validator.validateRow(context.getTransaction(), oldRow, targetRow, WriteContext.checksForeignKeys(context));
+        try {
+            @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
+            if (targetRow != null) {
+                validator.validateRow(
+                        context.getTransaction(), oldRow, targetRow, WriteContext.checksForeignKeys(context));
+            }
+        } catch (SqlException violation) {
+            if (!Progress.hasFailed(
+                    context.getTransaction(),
+                    requireNonNull(source.getPendingChange()).id())) {
+                throw violation;
+            }
         }
     }
 

@@ -128,6 +128,7 @@ final class CollationMigration {
                     false,
                     groupId,
                     null,
+                    null,
                     null);
             changingTables.add(
                     new Table(table.getDefinition().withMigrationFailure(null).withPendingChange(change)));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.StatementKind;
@@ -24,6 +25,7 @@ import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SchemaChangeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeRunner.class);
+    private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(1);
 
     private final CatalogTransactions transactions;
     private final int groupId;
@@ -82,14 +85,60 @@ final class SchemaChangeRunner {
             }
             return true;
         } catch (SqlException error) {
-            cancelChange(error);
+            cancelChange(error, interruptCheck);
         }
         return false;
     }
 
     /** Discards the target and its data, unless the change has ended already. */
     void cancelChange(SqlException error) {
-        endChange(transactions, "cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
+        cancelChange(error, () -> {});
+    }
+
+    /**
+     * Discarding the target is a catalog edit, which waits for other edits. The failure is therefore stored first. If {@code
+     * interruptCheck} throws after a wait, {@link SchemaChangeRecovery} discards the target.
+     */
+    void cancelChange(SqlException error, Runnable interruptCheck) {
+        if (transactions.manager().getClusterVersion() < VersionRange.VERSION_4) {
+            discardTarget(transactions, error);
+            return;
+        }
+        transactions.manager().executeBlocking(transaction -> storeFailure(transaction, error));
+        while (!tryDiscardTarget(error)) {
+            try {
+                interruptCheck.run();
+            } catch (SqlException _) {
+                return;
+            }
+        }
+    }
+
+    private boolean storeFailure(Transaction transaction, SqlException error) {
+        for (Table table : findChangingTables(transactions.cache().getCatalog(transaction))) {
+            int changeId = requireNonNull(table.getPendingChange()).id();
+            Progress progress = Progress.readFrom(transaction, changeId);
+            if (progress != null && progress.failure() == null) {
+                progress.withFailure(error).writeTo(transaction, changeId);
+            }
+        }
+        return transaction.hasWrites();
+    }
+
+    private boolean tryDiscardTarget(SqlException error) {
+        try {
+            discardTarget(transactions.withLockWaitTimeout(DISCARD_TIMEOUT), error);
+            return true;
+        } catch (TransactionException failure) {
+            if (failure.getReason() != TransactionException.Reason.LOCK_WAIT_TIMEOUT) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    private void discardTarget(CatalogTransactions editTransactions, SqlException error) {
+        endChange(editTransactions, "cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
             if (change.isMigration()) {
                 CollationMigration.recordFailure(
@@ -134,7 +183,7 @@ final class SchemaChangeRunner {
         Catalog catalog = transactions.cache().getCatalog(transaction);
         for (Table table : findChangingTables(catalog)) {
             int changeId = requireNonNull(table.getPendingChange()).id();
-            Progress progress = Progress.readFrom(transaction, changeId);
+            Progress progress = readProgressOrFail(transaction, changeId);
             if (progress != null && progress.phase() != Progress.Phase.PUBLISH) {
                 transaction.requireUnchanged(table.getDescriptorKey());
                 batchExecutor
@@ -146,9 +195,19 @@ final class SchemaChangeRunner {
         return false;
     }
 
+    /** Throws the failure that any runner has stored. */
+    private static @Nullable Progress readProgressOrFail(Transaction transaction, int changeId) {
+        Progress progress = Progress.readFrom(transaction, changeId);
+        if (progress != null && progress.failure() != null) {
+            throw progress.failure().toException();
+        }
+        return progress;
+    }
+
     private void publishChange(Runnable interruptCheck) {
         endChange(transactions.withInterruptCheck(interruptCheck), "published", (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
+            readProgressOrFail(editor.getTransaction(), change.id());
             if (change.isMigration()) {
                 // Its foreign keys are valid again only once all tables of the group are replaced.
                 editor.putTable(new Table(change.target()));

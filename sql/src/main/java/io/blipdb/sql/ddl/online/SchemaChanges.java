@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.online;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
@@ -8,6 +10,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Progress;
@@ -52,10 +55,13 @@ public final class SchemaChanges {
             CatalogTransactions transactions, int changeId, LoadProbe loadProbe, Runnable interruptCheck) {
         Progress remainder;
         try {
-            executeSteps(new SchemaChangeRunner(transactions, changeId, loadProbe), interruptCheck);
+            executeSteps(
+                    new SchemaChangeRunner(transactions.withDefaultLockWaitTimeout(), changeId, loadProbe),
+                    interruptCheck);
             remainder = transactions
                     .manager()
-                    .<@Nullable Progress>executeBlocking(transaction -> removeProgress(transaction, changeId));
+                    .<@Nullable Progress>executeBlocking(transaction ->
+                            removeProgress(transaction, transactions.cache().getCatalog(transaction), changeId));
         } catch (TransactionException failure) {
             // Another node will finish the change, so an error that implies a rollback would be false.
             throw new TransactionException(
@@ -65,9 +71,7 @@ public final class SchemaChanges {
         if (remainder != null) {
             // A change that left its progress without a failure was cancelled by DROP TABLE.
             Progress.Failure failure = remainder.failure();
-            throw failure == null
-                    ? new SqlException(ErrorCode.QUERY_INTERRUPTED)
-                    : SqlException.withMessage(failure.code(), failure.message());
+            throw failure == null ? new SqlException(ErrorCode.QUERY_INTERRUPTED) : failure.toException();
         }
     }
 
@@ -100,7 +104,13 @@ public final class SchemaChanges {
                 table.getLayout().getIndexLayouts(), layout -> layout.getIndex().startsWithColumns(List.of(position)));
         KeyPart part = index.getKeyParts().getFirst();
         int keyspaceId = index.getIndex().keyspaceId();
-        try (Cursor cursor = transaction.scanKeyspace(keyspaceId, !part.descending())) {
+        // An open transaction may have generated a higher value than any committed row has.
+        try (Cursor cursor = transaction.scan(
+                Keys.getKeyspaceStart(keyspaceId),
+                Keys.getKeyspaceEnd(keyspaceId),
+                !part.descending(),
+                ColumnMask.EXISTENCE,
+                LockMode.CERTIFIED_AFTER_INSERTS)) {
             if (cursor.next()
                     && new KeyReader(cursor.getKey(), Keys.KEYSPACE_ID_BYTES).readValue(part) instanceof Long maximum) {
                 long nextValue = AutoIncrementCounter.readNextValue(transaction, table, LockMode.EXCLUSIVE);
@@ -115,14 +125,19 @@ public final class SchemaChanges {
             try {
                 interruptCheck.run();
             } catch (SqlException interruption) {
-                runner.cancelChange(interruption);
+                runner.cancelChange(interruption, interruptCheck);
+                return;
             }
         }
     }
 
-    private static @Nullable Progress removeProgress(Transaction transaction, int changeId) {
+    /** Keeps the progress of a failed change whose target has not been discarded yet. */
+    private static @Nullable Progress removeProgress(Transaction transaction, Catalog catalog, int changeId) {
         Progress progress = Progress.readFrom(transaction, changeId);
-        if (progress != null) {
+        if (progress != null
+                && catalog.getChangingTables().stream()
+                        .noneMatch(table ->
+                                requireNonNull(table.getPendingChange()).id() == changeId)) {
             transaction.delete(CatalogKeys.encodeProgressKey(changeId));
         }
         return progress;

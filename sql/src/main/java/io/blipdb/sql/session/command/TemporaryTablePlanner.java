@@ -47,8 +47,15 @@ public final class TemporaryTablePlanner {
             when drop.temporary() || drop.names().stream().anyMatch(this::isTemporary) -> planDrop(drop);
             case SchemaStatement.TruncateTable(TableName name) when isTemporary(name) -> planTruncate(getTable(name));
             case SchemaStatement.AlterTable alter when isTemporary(alter.name()) -> planAlter(alter);
-            default -> catalogService.plan(statement, planning);
+            default -> planPermanentDefinition(statement);
         };
+    }
+
+    private ExecutableStatement planPermanentDefinition(SchemaStatement statement) {
+        ExecutableStatement plan = catalogService.plan(statement, planning);
+        return statement instanceof SchemaStatement.MaintainTable
+                ? plan
+                : new LockedDefinition(statement, plan, names, catalog);
     }
 
     private ExecutableStatement planCreate(SchemaStatement.CreateTable create) {
@@ -100,7 +107,7 @@ public final class TemporaryTablePlanner {
         }
         ExecutableStatement otherDrop = drop.temporary() || otherNames.isEmpty()
                 ? null
-                : catalogService.plan(new SchemaStatement.DropTable(otherNames, false, drop.ifExists()), planning);
+                : planPermanentDefinition(new SchemaStatement.DropTable(otherNames, false, drop.ifExists()));
         return new SessionCommand(
                 otherDrop == null ? ExecutableStatement.Kind.LOCAL : ExecutableStatement.Kind.DEFINITION,
                 !drop.temporary(),

@@ -52,6 +52,7 @@ public final class NamedLockService implements AutoCloseable {
 
     private final TransactionManager transactionManager;
     private final byte[] keyPrefix;
+    private final BiPredicate<Transaction, Long> retainsLocks;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
     private final ScheduledThreadPoolExecutor reconciler = new ScheduledThreadPoolExecutor(
@@ -59,8 +60,14 @@ public final class NamedLockService implements AutoCloseable {
             Thread.ofPlatform().name("named-lock-reconciler").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
-    /** The key of each lock is {@code keyPrefix} followed by its name. */
-    public NamedLockService(TransactionManager transactionManager, byte[] keyPrefix) {
+    /**
+     * The key of each lock is {@code keyPrefix} followed by its name.
+     *
+     * @param retainsLocks tells whether the rows of a connection id stay valid without their session and member
+     */
+    public NamedLockService(
+            TransactionManager transactionManager, byte[] keyPrefix, BiPredicate<Transaction, Long> retainsLocks) {
+        this.retainsLocks = retainsLocks;
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
         reconciler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -72,8 +79,8 @@ public final class NamedLockService implements AutoCloseable {
     @Nullable
     Long findOwner(String name) {
         return transactionManager
-                .executeBlocking(transaction -> readValidRecord(transaction, name))
-                .filter(lock -> !isLocal(lock) || claims.containsKey(name))
+                .executeBlocking(transaction -> readValidRecord(transaction, name)
+                        .filter(lock -> claims.containsKey(name) || !needsLocalClaim(transaction, lock)))
                 .map(LockRecord::connectionId)
                 .orElse(null);
     }
@@ -136,12 +143,14 @@ public final class NamedLockService implements AutoCloseable {
     /** Returns whether an attempt is worthwhile, judging by the local snapshot. It sends no message. */
     boolean isProbablyFree(String name) {
         try (Transaction snapshot = transactionManager.beginLocalRead()) {
-            return !claims.containsKey(name) && !isHeldByOtherMember(snapshot, name);
+            return !claims.containsKey(name) && !isHeldWithoutLocalClaim(snapshot, name);
         }
     }
 
-    boolean isHeldByOtherMember(Transaction transaction, String name) {
-        return readValidRecord(transaction, name).filter(lock -> !isLocal(lock)).isPresent();
+    boolean isHeldWithoutLocalClaim(Transaction transaction, String name) {
+        return readValidRecord(transaction, name)
+                .filter(lock -> !needsLocalClaim(transaction, lock))
+                .isPresent();
     }
 
     /** The member of the row may have left the view: any later holder would have replaced the row. */
@@ -296,7 +305,7 @@ public final class NamedLockService implements AutoCloseable {
                         snapshot.scan(keyPrefix, Keys.getPrefixEnd(keyPrefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
                 String name = decodeName(cursor.getKey(), keyPrefix);
-                if (isLocal(LockRecord.decode(cursor.getValue())) && !claims.containsKey(name)) {
+                if (!claims.containsKey(name) && needsLocalClaim(snapshot, LockRecord.decode(cursor.getValue()))) {
                     names.add(name);
                 }
             }
@@ -308,7 +317,10 @@ public final class NamedLockService implements AutoCloseable {
     private void deleteUnclaimedRecords(List<String> names) {
         transactionManager.executeBlocking(transaction -> {
             for (String name : names) {
-                if (readRecord(transaction, name).filter(this::isLocal).isPresent() && !claims.containsKey(name)) {
+                if (readRecord(transaction, name)
+                                .filter(lock -> needsLocalClaim(transaction, lock))
+                                .isPresent()
+                        && !claims.containsKey(name)) {
                     transaction.delete(encodeKey(name));
                 }
             }
@@ -317,12 +329,19 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
-        return readRecord(transaction, name).filter(lock -> transactionManager.isMemberInView(lock.memberId()));
+        return readRecord(transaction, name)
+                .filter(lock -> transactionManager.isMemberInView(lock.memberId())
+                        || retainsLocks.test(transaction, lock.connectionId()));
     }
 
     private Optional<LockRecord> readRecord(Transaction transaction, String name) {
         return Optional.ofNullable(transaction.get(encodeKey(name), ColumnMask.ALL, LockMode.PLAIN))
                 .map(LockRecord::decode);
+    }
+
+    /** Returns whether {@code lock} is valid only while a session of this node claims it. */
+    private boolean needsLocalClaim(Transaction transaction, LockRecord lock) {
+        return isLocal(lock) && !retainsLocks.test(transaction, lock.connectionId());
     }
 
     private boolean isLocal(LockRecord lock) {

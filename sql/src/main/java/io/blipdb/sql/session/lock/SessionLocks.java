@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -13,6 +14,7 @@ import io.blipdb.sql.session.variable.SessionMemory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -83,7 +85,7 @@ public final class SessionLocks {
         return acquireLocks(
                 names,
                 () -> service.tryAcquireLocksIf(
-                        names, this, (transaction, _) -> !service.isHeldByOtherMember(transaction, name)),
+                        names, this, (transaction, _) -> !service.isHeldWithoutLocalClaim(transaction, name)),
                 () -> service.isProbablyFree(name),
                 timeout,
                 sleeper);
@@ -168,6 +170,16 @@ public final class SessionLocks {
             service.abandonLocksUnlessTakenOver(takeNames(), this);
         } else if (hasLocks()) {
             service.abandonLocks(takeNames(), this);
+        }
+    }
+
+    /** Releases in the background the locks that are not among {@code keptNames}. */
+    void retainLocks(Set<String> keptNames) {
+        List<String> names = List.copyOf(Sets.difference(heldNames.elementSet(), keptNames));
+        if (!names.isEmpty()) {
+            heldNames.retainAll(keptNames);
+            recordChange();
+            service.abandonLocks(names, this);
         }
     }
 

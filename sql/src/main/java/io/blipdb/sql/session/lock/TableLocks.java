@@ -19,6 +19,7 @@ import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,11 +50,8 @@ public final class TableLocks {
     /** Separate from {@link #rows}, because BEGIN and LOCK TABLES do not release it. */
     private final SessionLocks globalRow;
 
-    /** The tables of the latest LOCK TABLES. */
-    private Set<QualifiedName> lockedTables = Set.of();
-
-    /** Those of {@link #lockedTables} that it has locked with WRITE. */
-    private Set<QualifiedName> writableTables = Set.of();
+    /** What the latest LOCK TABLES has requested, under the current names of its tables. */
+    private Set<TableUse> lockedUses = Set.of();
 
     public TableLocks(
             NamedLockService service,
@@ -70,22 +68,12 @@ public final class TableLocks {
 
     /**
      * Acquires all of {@code requestedUses} in one transaction, which rules out deadlocks. Returns false after
-     * {@code timeout}. READ takes an exclusive lock until every member honours shared ones.
+     * {@code timeout}.
      */
     public boolean acquireLocks(List<TableUse> requestedUses, Duration timeout, Consumer<Duration> sleeper) {
-        boolean hasSharedLocks = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
-        List<TableUse> uses = requestedUses.stream()
-                .map(use -> new TableUse(use.table(), use.exclusive() || !hasSharedLocks, use.isCascade()))
-                .toList();
-        writableTables = requestedUses.stream()
-                .filter(use -> use.exclusive() && !use.isCascade())
-                .map(TableUse::table)
-                .collect(toImmutableSet());
+        List<TableUse> uses = toEffectiveUses(requestedUses);
+        lockedUses = Set.copyOf(requestedUses);
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
-        lockedTables = uses.stream()
-                .filter(use -> !use.isCascade())
-                .map(TableUse::table)
-                .collect(toImmutableSet());
         Stopwatch stopwatch = Stopwatch.createStarted();
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's global lock.
@@ -103,17 +91,58 @@ public final class TableLocks {
         }
     }
 
-    /**
-     * Throws error 1100 for a table that the session's LOCK TABLES has not named. The restriction ends once one of those
-     * tables is dropped or renamed.
-     */
-    public void checkTableIsLocked(TableUse use, Catalog catalog) {
-        if (rows.hasLocks()
-                && !use.isCascade()
-                && !lockedTables.contains(use.table())
-                && lockedTables.stream().allMatch(table -> catalog.findTable(table) != null)) {
+    /** Throws error 1100 for a table that the session's LOCK TABLES has not named. */
+    public void checkTableIsLocked(TableUse use) {
+        if (rows.hasLocks() && !use.isCascade() && !isNamedTable(use.table())) {
             throw new SqlException(ErrorCode.TABLE_NOT_LOCKED, use.table().name());
         }
+    }
+
+    /** Throws error 1099 for a direct, exclusive use of a table that the session has locked only for reading. */
+    public void checkLockMode(TableUse use) {
+        if (use.exclusive()
+                && !use.isCascade()
+                && rows.hasLocks()
+                && isNamedTable(use.table())
+                && !lockedUses.contains(use)) {
+            throw new SqlException(
+                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE, use.table().name());
+        }
+    }
+
+    private boolean isNamedTable(QualifiedName table) {
+        return lockedUses.contains(new TableUse(table, true)) || lockedUses.contains(new TableUse(table, false));
+    }
+
+    /** Follows a committed rename, whose new name {@link #lockNewName} has locked. */
+    public void recordRename(QualifiedName oldName, QualifiedName newName) {
+        lockedUses = lockedUses.stream()
+                .map(use -> use.table().equals(oldName) ? new TableUse(newName, use.exclusive(), use.isCascade()) : use)
+                .collect(toImmutableSet());
+    }
+
+    /** Releases the old names of a rename, or the new names if it has failed. */
+    public void releaseUnusedNames() {
+        rows.retainLocks(
+                toEffectiveUses(lockedUses).stream().map(this::getRowName).collect(toImmutableSet()));
+    }
+
+    /** As in MySQL, the name of a dropped table stays locked like a related table, and all locks end with the last named table. */
+    public void recordDrop(QualifiedName table) {
+        lockedUses = lockedUses.stream()
+                .map(use -> use.table().equals(table) ? new TableUse(table, use.exclusive(), true) : use)
+                .collect(toImmutableSet());
+        if (lockedUses.stream().allMatch(TableUse::isCascade)) {
+            abandonLocks();
+        }
+    }
+
+    /** READ takes an exclusive lock until every member honours shared ones. */
+    private List<TableUse> toEffectiveUses(Collection<TableUse> requestedUses) {
+        boolean hasSharedLocks = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
+        return requestedUses.stream()
+                .map(use -> new TableUse(use.table(), use.exclusive() || !hasSharedLocks, use.isCascade()))
+                .toList();
     }
 
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */
@@ -240,13 +269,7 @@ public final class TableLocks {
      * exclusive use of a table that this session has locked only for reading.
      */
     public @Nullable TableLock findExcludingLock(Catalog catalog, TableUse use) {
-        if (use.exclusive()
-                && rows.hasLocks()
-                && lockedTables.contains(use.table())
-                && !writableTables.contains(use.table())) {
-            throw new SqlException(
-                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE, use.table().name());
-        }
+        checkLockMode(use);
         if (use.exclusive() && globalRow.hasLocks()) {
             throw new SqlException(ErrorCode.CANT_UPDATE_WITH_READLOCK);
         }
@@ -307,7 +330,7 @@ public final class TableLocks {
 
     /** An earlier edit, such as DROP TABLE, may wait for the caller's guard. Deadlock detection cannot see that cycle. */
     private boolean commitLocks(Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
-        return catalogs.executeEdit(ROW_LOCK_TIMEOUT, editor -> {
+        return catalogs.withLockWaitTimeout(ROW_LOCK_TIMEOUT).executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             List<TableUse> uses = useSelector.apply(catalog);
             if (!areAvailable(uses, catalog)) {

@@ -60,7 +60,8 @@ final class PausedChange {
                     false,
                     null,
                     null,
-                    clusterId);
+                    clusterId,
+                    null);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")
                     .isTrue();

@@ -1,0 +1,89 @@
+package io.blipdb.testkit.differential;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the locks and implicit commits of DDL with those of a real MySQL 8.4. */
+@Timeout(300)
+class DefinitionLockComparisonTest {
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @Test
+    void dropOfATableWithALockedRowTimesOut() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("CREATE TABLE seat (id INT PRIMARY KEY) SELECT 1 AS id; SET lock_wait_timeout = 1");
+            // The server ends the idle holder after wait_timeout, which releases its lock.
+            connector.openSession().executeScript("BEGIN; SELECT * FROM seat FOR UPDATE; SET wait_timeout = 15");
+            return session.executeScript("DROP TABLE seat");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME TABLE draft TO staged, staged TO seat",
+                "ALTER TABLE draft DROP missing, RENAME TO staged"
+            })
+    void renameLeavesNoLockOnAnUnusedName(String rename) throws Exception {
+        compareAfterLockedStatement(rename, "CREATE TABLE staged (id INT)");
+    }
+
+    @Test
+    void dropOfTheLastLockedTableEndsItsLock() throws Exception {
+        compareAfterLockedStatement("DROP TABLE draft", "CREATE TABLE draft (id INT)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE seat",
+                "TRUNCATE seat",
+                "ALTER TABLE seat ADD price INT",
+                "RENAME TABLE seat TO sale",
+                "CREATE TABLE sale (id INT)",
+                "CREATE VIEW sale AS SELECT 1",
+                "DROP DATABASE IF EXISTS missing",
+                "RENAME TABLE draft TO sale; TRUNCATE sale",
+                "RENAME TABLE draft TO sale; TRUNCATE seat",
+                "DROP TABLE draft; TRUNCATE seat"
+            })
+    void lockTablesRefusesDdlOnOtherTables(String ddl) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript("CREATE TABLE draft (id INT); CREATE TABLE seat (id INT); LOCK TABLES draft WRITE");
+            return session.executeScript(ddl);
+        });
+    }
+
+    @Test
+    void alterTableChecksRenamePrivilegesBeforeExistence() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeStatement("CREATE USER migrator");
+            session.executeStatement("GRANT ALTER, DROP ON %s.* TO migrator"
+                    .formatted(session.connection().getCatalog()));
+            return connector.openSession("migrator").executeScript("ALTER TABLE missing RENAME TO seat");
+        });
+    }
+
+    private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            connector.openSession().executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; " + holderSql);
+            return connector.openSession().executeScript("SET lock_wait_timeout = 1; " + otherSql);
+        });
+    }
+}
