@@ -1,10 +1,12 @@
 # A dumped view can have an alias that MySQL refuses
 
-**Found by** an independent test of the fixes of views. **Open**; no fix was tried.
+**Found by** an independent test of the fixes of views.
 
 **Symptom.** A view selects `*` from a derived table whose item has over 64 characters, names the view's database and has no alias. MySQL refuses its `SHOW CREATE VIEW` text with 1166,
 as it does its own text for that view. BlipDB loads it.
 
 **Cause.** [Removing the database's name](bug-dumped-view-names-source-database.md) changes the label, so `QueryRewriter` keeps the referenced one as an alias. That fix stays, because a restored view read the wrong database without it.
 
-**Test.** `SqlKnownIssuesTest.mySqlAcceptsTheDumpOfAViewWithALongQualifiedItem`.
+**Fix.** `QueryRewriter.replaceInvalidLabels` gives the item a short alias, in new views and in the dumps of older ones.
+
+**Test.** `NameResolutionComparisonTest.mySqlAcceptsTheDumpOfAViewWithALongQualifiedItem`.

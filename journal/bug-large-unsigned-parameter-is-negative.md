@@ -6,10 +6,10 @@
 
 **Cause.** The driver takes the sign from the type that `PREPARE` reports. MySQL reports these as unsigned. BlipDB reported an operand as signed, and unified an unsigned column and a literal to DECIMAL.
 
-**Fix.** As in MySQL, a placeholder of a comparison or conditional is reported as unsigned if the first operand with a type is a BIGINT UNSIGNED or BIT(64).
+**Fix.** As in MySQL, a placeholder of a comparison, `FIELD` or conditional, or the divisor of `MOD` or `DIV`, is reported as unsigned if the first operand with a type is a BIGINT UNSIGNED or BIT(64).
 
-**Still open** for arithmetic, because the driver would [wrap the negative amount](bug-negative-parameter-wraps.md) of `balance + ?` without an error.
-An independent test of this fix also found it in `FIELD`, and in `COALESCE` with a DOUBLE or text operand. No fix was tried for those.
+**Still open** for other arithmetic, because the driver would [wrap the negative amount](bug-negative-parameter-wraps.md) of `balance + ?` without an error.
+The driver takes the unsigned flag only from the reported type, so the server receives the same bytes for a `BigInteger` of 2^64 - 3 and a `Long` of -3. One of them must be wrong. MySQL loses the negative one.
 
 **Tests.** `parameterAboveTheSignedRangeKeepsItsValue` in `ParameterComparisonTest` and, for the open cases, in `SqlKnownIssuesTest`.
 

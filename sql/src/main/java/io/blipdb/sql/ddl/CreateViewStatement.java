@@ -16,12 +16,10 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.metadata.CreateStatementText;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
-import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** CREATE VIEW and ALTER VIEW. Planning the query validates it and requires its privileges. */
 final class CreateViewStatement {
@@ -29,6 +27,7 @@ final class CreateViewStatement {
     private final String queryText;
     private final Collation collation;
     private final List<String> queryColumnNames;
+    private final List<String> defaultColumnNames;
 
     CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
         this.statement = statement;
@@ -39,8 +38,15 @@ final class CreateViewStatement {
                 return collation;
             }
         };
-        this.queryText = new ViewNormalizer(statement, planning).normalizeQuery();
-        this.queryColumnNames = describer.describeQuery(SqlParser.parseQuery(queryText)).stream()
+        var normalized =
+                new ViewNormalizer(statement, planning).normalizeQuery(listLabels(statement.queryText(), describer));
+        this.queryText = normalized.text();
+        this.queryColumnNames = listLabels(queryText, describer);
+        this.defaultColumnNames = normalized.columnNames();
+    }
+
+    private static List<String> listLabels(String query, ViewDescriber describer) {
+        return describer.describeQuery(SqlParser.parseQuery(query)).stream()
                 .map(ResultColumn::name)
                 .toList();
     }
@@ -93,14 +99,7 @@ final class CreateViewStatement {
     }
 
     private List<String> getColumnNames() {
-        List<String> names = statement.columnNames();
-        if (names.isEmpty()) {
-            names = IntStream.range(0, queryColumnNames.size())
-                    .mapToObj(i -> SqlText.isValidName(queryColumnNames.get(i))
-                            ? queryColumnNames.get(i)
-                            : "Name_exp_" + (i + 1))
-                    .toList();
-        }
+        List<String> names = statement.columnNames().isEmpty() ? defaultColumnNames : statement.columnNames();
         if (names.size() != queryColumnNames.size()) {
             throw new SqlException(ErrorCode.VIEW_WRONG_LIST);
         }

@@ -9,6 +9,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.QueryRewriter;
+import io.blipdb.sql.parser.ViewLabels;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SelectItem;
@@ -19,7 +20,10 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.planner.query.NameResolutionListener;
 import io.blipdb.sql.type.Collation;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the text of a view's query independent of later columns of its tables and of the default database. */
@@ -28,11 +32,12 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
     private final PlanningContext planning;
     private final Collation collation;
     private final @Nullable String viewDatabase;
+    private final IdentityHashMap<SelectItem, Integer> wildcardColumnCounts = new IdentityHashMap<>();
 
     ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning) {
         super(planning.getCatalog(), planning.getTransactionManager(), planning.getDefaultDatabase(), _ -> {});
         this.planning = planning;
-        rewriter = new QueryRewriter(statement.queryText());
+        rewriter = new QueryRewriter(QueryRewriter.replaceInvalidLabels(statement.queryText()));
         viewDatabase = statement.name().database();
         collation = planning.getConnectionCollation();
     }
@@ -42,16 +47,29 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
         return collation;
     }
 
-    String normalizeQuery() {
+    /** The stored text of a query, and the names of a view's columns if the statement lists none. */
+    record NormalizedQuery(String text, List<String> columnNames) {}
+
+    /** {@code labels} are those of the query as it is written. An item whose label is repeated gets its name as an alias. */
+    NormalizedQuery normalizeQuery(List<String> labels) {
         describeQuery(rewriter.getQuery());
-        return rewriter.buildText();
+        List<SelectItem> items = rewriter.getQuery().getFirstItems().stream()
+                .flatMap(item -> Collections.nCopies(wildcardColumnCounts.getOrDefault(item, 1), item).stream())
+                .toList();
+        IntPredicate isGenerated =
+                index -> index < items.size() && items.get(index).hasGeneratedLabel();
+        List<String> names = ViewLabels.deriveNames(labels, isGenerated, ViewLabels.NAME_PREFIX);
+        ViewLabels.findRepeatedIndexes(labels, names)
+                .filter(isGenerated)
+                .forEach(index -> rewriter.setAlias(items.get(index), names.get(index)));
+        return new NormalizedQuery(rewriter.buildText(), names);
     }
 
     @Override
     public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {
-        rewriter.expandWildcard(
+        wildcardColumnCounts.put(wildcard, columns.size());
+        rewriter.replaceWildcard(
                 wildcard,
-                Lists.transform(columns, TableColumn::getName),
                 columns.stream()
                         .map(column -> quoteQualifier(column, Lists.transform(columns, TableColumn::table))
                                 + SqlQuoting.quoteIdentifier(column.getName()))

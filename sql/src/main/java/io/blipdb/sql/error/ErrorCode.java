@@ -437,6 +437,7 @@ public enum ErrorCode {
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
     MISSING_JSON_VALUE(3966, "22035", "No value was found by '%s' on the specified path."),
     MULTIPLE_JSON_VALUES(3967, "22034", "More than one value was found by '%s' on the specified path."),
+    IMPOSSIBLE_STRING_CONVERSION(3988, "HY000", "Conversion from collation %s into %s impossible for parameter"),
     INVALID_CAST(3998, "HY000", "Cannot cast value to %s."),
     ROLE_GRANTED_TO_ITSELF(
             4027,

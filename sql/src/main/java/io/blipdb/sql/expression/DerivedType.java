@@ -1,20 +1,27 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.TypeFamily;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The type that a placeholder takes from its context in the statement, and how that context uses its value.
  *
  * @param needsUnsignedRange whether the placeholder stands for a whole value that can exceed 2^63 - 1
+ * @param characterSet that of the text beside the placeholder, or null if there is none
  */
-public record DerivedType(SqlType type, Usage usage, boolean needsUnsignedRange) {
+public record DerivedType(
+        SqlType type,
+        Usage usage,
+        boolean needsUnsignedRange,
+        @Nullable CharacterSet characterSet) {
     /** The type of a placeholder whose context implies none. */
-    public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND, false);
+    public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND, false, null);
 
     /** Returns the type that PREPARE reports. Connector/J sends a negative number for an unsigned one as a large number. */
     public SqlType getReportedType() {
-        if (needsUnsignedRange && type.kind() == TypeKind.DECIMAL) {
+        if (needsUnsignedRange && type.family() != TypeFamily.INTEGER) {
             return SqlType.BIGINT_UNSIGNED;
         }
         return type.unsigned() && !needsUnsignedRange ? type.withUnsigned(false) : type;

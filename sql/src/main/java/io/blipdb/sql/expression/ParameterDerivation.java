@@ -10,6 +10,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.IntervalUnit;
 import io.blipdb.sql.parser.tree.UnaryOperator;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
@@ -26,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the types of placeholders while a statement is bound without their values. Like MySQL, it gives a placeholder
@@ -61,7 +63,11 @@ public final class ParameterDerivation {
 
     public List<DerivedType> getTypes() {
         return IntStream.range(0, types.length)
-                .mapToObj(index -> new DerivedType(getType(index), getUsage(index), types[index].needsUnsignedRange()))
+                .mapToObj(index -> new DerivedType(
+                        getType(index),
+                        getUsage(index),
+                        types[index].needsUnsignedRange(),
+                        types[index].characterSet()))
                 .toList();
     }
 
@@ -123,16 +129,14 @@ public final class ParameterDerivation {
 
     /** Derives the types of the placeholders on which the type of {@code node} depends, unless it has a type already. */
     public void deriveFromContext(ExpressionNode node, SqlType contextType, Usage usage) {
-        deriveFromContext(
-                node,
-                contextType,
-                usage,
-                node instanceof ExpressionNode.Parameter && usage != Usage.OPERAND && exceedsSignedRange(contextType));
+        boolean needsUnsignedRange =
+                node instanceof ExpressionNode.Parameter && usage != Usage.OPERAND && exceedsSignedRange(contextType);
+        deriveFromContext(node, new DerivedType(contextType, usage, needsUnsignedRange, null));
     }
 
-    private void deriveFromContext(ExpressionNode node, SqlType contextType, Usage usage, boolean needsUnsignedRange) {
-        if (isEnabled() && contextType.kind() != TypeKind.NULL && isUntyped(node)) {
-            propagateType(node, contextType, usage, needsUnsignedRange);
+    private void deriveFromContext(ExpressionNode node, DerivedType context) {
+        if (isEnabled() && context.type().kind() != TypeKind.NULL && isUntyped(node)) {
+            propagateType(node, context);
         }
     }
 
@@ -166,6 +170,7 @@ public final class ParameterDerivation {
                 deriveFromContext(sum.amount(), SqlType.BIGINT, Usage.OPERAND);
             case ExpressionNode.AggregateCall call
             when call.name().equalsIgnoreCase("AVG") -> call.arguments().forEach(this::markDividend);
+            case ExpressionNode.Like like -> deriveText(List.of(like.operand(), like.pattern()), true, typeResolver);
             case ExpressionNode.FunctionCall call -> deriveArguments(call, typeResolver);
             default -> {}
         }
@@ -173,10 +178,12 @@ public final class ParameterDerivation {
         if (!isUntyped(node) && operands.stream().anyMatch(this::isUntyped)) {
             List<SqlType> knownTypes = listKnownTypes(operands, typeResolver);
             SqlType type = getOperandType(node, unifyTypes(knownTypes));
-            boolean needsUnsignedRange = !isNumericOperation(node) && isFirstUnsigned(knownTypes);
+            boolean needsUnsignedRange =
+                    (!isNumericOperation(node) || hasUntypedDivisor(node)) && isFirstUnsigned(knownTypes);
             // GREATEST and LEAST compare and return documents as text.
             Usage usage = type.kind() == TypeKind.JSON && isExtremum(node) ? Usage.TEXT_RESULT : Usage.OPERAND;
-            operands.forEach(operand -> deriveFromContext(operand, type, usage, needsUnsignedRange));
+            var context = new DerivedType(type, usage, needsUnsignedRange, findFirstCharacterSet(knownTypes));
+            operands.forEach(operand -> deriveFromContext(operand, context));
         }
         if (node instanceof ExpressionNode.Cast
                 || node instanceof ExpressionNode.Like
@@ -197,6 +204,40 @@ public final class ParameterDerivation {
             case "lag/2", "lag/3", "lead/2", "lead/3", "nth_value/2" ->
                 deriveFromContext(arguments.get(1), SqlType.BIGINT, Usage.ROW_COUNT);
             default -> {}
+        }
+        switch (Ascii.toLowerCase(call.name())) {
+            case "upper", "ucase", "lower", "lcase", "concat" -> deriveText(arguments, false, typeResolver);
+            case "field" -> {
+                if (arguments.stream().anyMatch(this::isUntyped)
+                        && isFirstUnsigned(listKnownTypes(arguments, typeResolver))) {
+                    deriveCompared(arguments, Usage.COMPARED, typeResolver);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /**
+     * The placeholders among {@code operands} are text if all other operands are, or if there is only one operand.
+     * Unless {@code isComparison}, they have the character set of the connection.
+     */
+    private void deriveText(
+            List<ExpressionNode> operands, boolean isComparison, Function<ExpressionNode, SqlType> typeResolver) {
+        List<ExpressionNode> placeholders = operands.stream()
+                .filter(operand -> operand instanceof ExpressionNode.Parameter && isUntyped(operand))
+                .toList();
+        if (placeholders.isEmpty()) {
+            return;
+        }
+        List<SqlType> defaultTypes = List.of(SqlType.ofString(STRING_LENGTH, collation));
+        List<SqlType> knownTypes = operands.size() == 1 ? defaultTypes : listKnownTypes(operands, typeResolver);
+        if (knownTypes.stream().allMatch(type -> type.family() == TypeFamily.STRING)) {
+            var context = new DerivedType(
+                    unifyTypes(knownTypes),
+                    Usage.OPERAND,
+                    false,
+                    findFirstCharacterSet(isComparison ? knownTypes : defaultTypes));
+            placeholders.forEach(placeholder -> deriveFromContext(placeholder, context));
         }
     }
 
@@ -223,8 +264,9 @@ public final class ParameterDerivation {
             }
         } else if (operands.stream().anyMatch(this::isUntyped)) {
             List<SqlType> knownTypes = listKnownTypes(operands, typeResolver);
-            SqlType type = unifyTypes(knownTypes);
-            operands.forEach(operand -> deriveFromContext(operand, type, usage, isFirstUnsigned(knownTypes)));
+            var context = new DerivedType(
+                    unifyTypes(knownTypes), usage, isFirstUnsigned(knownTypes), findFirstCharacterSet(knownTypes));
+            operands.forEach(operand -> deriveFromContext(operand, context));
         }
     }
 
@@ -250,15 +292,45 @@ public final class ParameterDerivation {
                 && (type.kind() == TypeKind.BIGINT || (type.kind() == TypeKind.BIT && type.length() == Long.SIZE));
     }
 
-    private void propagateType(ExpressionNode node, SqlType type, Usage usage, boolean needsUnsignedRange) {
+    /** As in MySQL, the first operand with a type decides. A UUID or address also has a binary form. */
+    private static @Nullable CharacterSet findFirstCharacterSet(List<SqlType> knownTypes) {
+        SqlType first = knownTypes.isEmpty() ? SqlType.NULL : knownTypes.getFirst();
+        return first.family() == TypeFamily.STRING && first.collation().findBinaryFormat() == null
+                ? first.collation().getCharacterSet()
+                : null;
+    }
+
+    /** Unlike other operands of an unsigned number, the divisor of MOD or DIV has no use for a sign. */
+    private boolean hasUntypedDivisor(ExpressionNode node) {
+        boolean isDivision = switch (node) {
+            case ExpressionNode.Arithmetic arithmetic ->
+                arithmetic.operator() == ArithmeticOperator.MODULO
+                        || arithmetic.operator() == ArithmeticOperator.INTEGER_DIVIDE;
+            case ExpressionNode.FunctionCall call -> getSignature(call).equals("mod/2");
+            default -> false;
+        };
+        return isDivision && isUntyped(ExpressionNodes.getChildren(node).getLast());
+    }
+
+    private void propagateType(ExpressionNode node, DerivedType context) {
         if (node instanceof ExpressionNode.Parameter parameter) {
-            types[parameter.index()] = new DerivedType(widenType(type), usage, needsUnsignedRange);
+            types[parameter.index()] = new DerivedType(
+                    widenType(context.type()),
+                    context.usage(),
+                    context.needsUnsignedRange(),
+                    context.type().family() == TypeFamily.STRING ? context.characterSet() : null);
         }
         List<ExpressionNode> operands = listResultOperands(node);
         // MySQL reports a placeholder beside NULL as signed.
         boolean keepsRange = !isNumericOperation(node) && !operands.contains(ExpressionNode.Literal.NULL);
         for (ExpressionNode operand : operands) {
-            propagateType(operand, getOperandType(node, type), Usage.OPERAND, needsUnsignedRange && keepsRange);
+            propagateType(
+                    operand,
+                    new DerivedType(
+                            getOperandType(node, context.type()),
+                            Usage.OPERAND,
+                            context.needsUnsignedRange() && keepsRange,
+                            context.characterSet()));
         }
     }
 

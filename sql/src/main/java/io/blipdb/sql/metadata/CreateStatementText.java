@@ -91,7 +91,7 @@ public final class CreateStatementText {
         if (!view.name().database().equals(defaultDatabase)) {
             return view.queryText();
         }
-        var rewriter = new QueryRewriter(view.queryText());
+        var rewriter = new QueryRewriter(QueryRewriter.replaceInvalidLabels(view.queryText()));
         rewriter.removeDatabaseQualifiers(view.name().database());
         return rewriter.buildText();
     }

@@ -250,7 +250,7 @@ final class AccountParser {
         }
         TableName name = NameParser.parseTableName(tokens);
         return name.database() == null && tokens.acceptSequence(".", "*")
-                ? new PrivilegeLevel(false, name.name(), null)
+                ? new PrivilegeLevel(false, NameParser.requireDatabaseName(name.name()), null)
                 : new PrivilegeLevel(false, name.database(), name.name());
     }
 }

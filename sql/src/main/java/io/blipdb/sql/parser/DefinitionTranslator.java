@@ -2,13 +2,18 @@ package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
 import io.blipdb.sql.parser.TokenCursor.TextRange;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
@@ -40,7 +45,10 @@ final class DefinitionTranslator {
     }
 
     String translateDefinitions() {
-        if (!(statement instanceof SchemaStatement) || statement instanceof SchemaStatement.CreateView) {
+        if (statement instanceof SchemaStatement.CreateView view) {
+            return dialect.isMariaDb() ? translateRepeatedLabels(view.query()) : sql;
+        }
+        if (!(statement instanceof SchemaStatement)) {
             return sql;
         }
         List<Integer> characterSetEnds = new ArrayList<>();
@@ -65,6 +73,19 @@ final class DefinitionTranslator {
         if (!hasCollationOption) {
             characterSetEnds.forEach(this::insertCollation);
         }
+        return applyEdits();
+    }
+
+    /** Gives the items of a view's {@code query} that repeat a label the names that MariaDB generates. */
+    private String translateRepeatedLabels(Query query) {
+        List<SelectItem.SingleColumn> items =
+                ImmutableList.copyOf(Iterables.filter(query.getFirstItems(), SelectItem.SingleColumn.class));
+        List<String> labels = Lists.transform(items, SelectItem.SingleColumn::label);
+        List<String> names = ViewLabels.deriveNames(
+                labels, index -> items.get(index).hasGeneratedLabel(), ViewLabels.MARIADB_REPETITION_PREFIX);
+        ViewLabels.findRepeatedIndexes(labels, names)
+                .forEach(index -> insertText(
+                        getRange(items.get(index)).end(), " AS " + SqlText.quoteIdentifier(names.get(index))));
         return applyEdits();
     }
 

@@ -23,6 +23,18 @@ final class NameParser {
         return requireValidEncoding(tokens.advance().name());
     }
 
+    static String parseDatabaseName(TokenCursor tokens) {
+        return requireDatabaseName(parseIdentifier(tokens));
+    }
+
+    /** Returns {@code name}, or throws error 1102 if it is empty or ends with a space. */
+    static String requireDatabaseName(String name) {
+        if (name.isEmpty() || name.endsWith(" ")) {
+            throw new SqlException(ErrorCode.WRONG_DB_NAME, name);
+        }
+        return name;
+    }
+
     static @Nullable String parseOptionalIdentifier(TokenCursor tokens) {
         return tokens.peek().isIdentifier() ? parseIdentifier(tokens) : null;
     }
@@ -51,7 +63,7 @@ final class NameParser {
     static TableName parseTableName(TokenCursor tokens) {
         String first = parseIdentifier(tokens);
         return !tokens.isAt(1, "*") && tokens.accept(".")
-                ? new TableName(first, parseIdentifier(tokens))
+                ? new TableName(requireDatabaseName(first), parseIdentifier(tokens))
                 : new TableName(null, first);
     }
 
@@ -73,7 +85,7 @@ final class NameParser {
         }
         String second = parseIdentifier(tokens);
         return tokens.accept(".")
-                ? new ColumnReference(first, second, parseIdentifier(tokens))
+                ? new ColumnReference(requireDatabaseName(first), second, parseIdentifier(tokens))
                 : new ColumnReference(null, first, second);
     }
 

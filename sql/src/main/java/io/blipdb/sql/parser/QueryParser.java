@@ -86,7 +86,9 @@ final class QueryParser {
     }
 
     private static Query parseQueryExpression(TokenCursor tokens) {
-        return tokens.parseNested(_ -> parseRemainder(tokens, parseWith(tokens), parsePrimary(tokens)));
+        int start = tokens.peek().start();
+        return tokens.recordRange(
+                tokens.parseNested(_ -> parseRemainder(tokens, parseWith(tokens), parsePrimary(tokens))), start);
     }
 
     private static Query parseRemainder(TokenCursor tokens, @Nullable With with, QueryBody first) {
@@ -136,7 +138,8 @@ final class QueryParser {
             NamedTable table = new NamedTable(tokens.parseTracked(NameParser::parseTableName), null, List.of());
             return SelectParser.createSelect(List.of(wildcard), List.of(table));
         }
-        return SelectParser.parseSelect(tokens);
+        int start = tokens.peek().start();
+        return tokens.recordRange(SelectParser.parseSelect(tokens), start);
     }
 
     private static ValueRows parseValueRows(TokenCursor tokens) {

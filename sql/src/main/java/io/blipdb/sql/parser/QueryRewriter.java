@@ -1,21 +1,22 @@
 package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.base.Ascii;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.With;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Replaces wildcards, names and natural joins in the text of a stored query. Nodes are those of {@link #getQuery()}. */
@@ -27,8 +28,7 @@ public final class QueryRewriter {
             new TreeMap<>(Comparator.comparingInt(TokenCursor.TextRange::start)
                     .thenComparingInt(TokenCursor.TextRange::end)
                     .reversed());
-    private final Map<TokenCursor.TextRange, String> qualifiedColumns = new HashMap<>();
-    private final Set<String> wildcardColumnNames = new HashSet<>();
+    private int lastNameNumber;
 
     public QueryRewriter(String text) {
         this.text = text;
@@ -41,14 +41,42 @@ public final class QueryRewriter {
         return query;
     }
 
-    /** Replaces {@code wildcard} with {@code columnList}, which references {@code columnNames}. */
-    public void expandWildcard(SelectItem.AllColumns wildcard, List<String> columnNames, String columnList) {
-        wildcardColumnNames.addAll(columnNames);
-        replaceWildcard(wildcard, columnList);
+    /** Returns {@code text} with a generated alias for each label of a derived table's item that is no valid name. */
+    public static String replaceInvalidLabels(String text) {
+        var rewriter = new QueryRewriter(text);
+        Stream.concat(
+                        rewriter.streamNodes(With.CommonTable.class).map(With.CommonTable::query),
+                        rewriter.streamTables(TableReference.DerivedTable.class)
+                                .map(TableReference.DerivedTable::query))
+                .flatMap(query -> query.getFirstItems().stream())
+                .filter(SelectItem::hasGeneratedLabel)
+                .map(item -> ((SelectItem.SingleColumn) item).label())
+                .filter(label -> !SqlText.isValidName(label))
+                .collect(toCollection(() -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER)))
+                .forEach(rewriter::replaceLabel);
+        return rewriter.buildText();
+    }
+
+    /** Does nothing if {@code label} is also an alias. */
+    private void replaceLabel(String label) {
+        List<SelectItem.SingleColumn> items = streamNodes(SelectItem.SingleColumn.class)
+                .filter(item -> item.label().equalsIgnoreCase(label))
+                .toList();
+        if (items.stream().anyMatch(item -> item.alias() != null)) {
+            return;
+        }
+        String alias = generateName("item_");
+        items.stream().filter(SelectItem::hasGeneratedLabel).forEach(item -> setAlias(item, alias));
+        streamNodes(ColumnReference.class)
+                .filter(column -> column.name().equalsIgnoreCase(label))
+                .forEach(column -> qualifyColumn(
+                        column,
+                        (column.table() == null ? "" : SqlText.quoteIdentifier(column.table()) + ".")
+                                + SqlText.quoteIdentifier(alias)));
     }
 
     /** Ignores a {@code wildcard} that the planner created. */
-    private void replaceWildcard(SelectItem.AllColumns wildcard, String columnList) {
+    public void replaceWildcard(SelectItem.AllColumns wildcard, String columnList) {
         TokenCursor.TextRange range = ranges.get(wildcard);
         if (range != null) {
             boolean isTableKeyword = text.charAt(range.end() - 1) != '*';
@@ -57,24 +85,28 @@ public final class QueryRewriter {
     }
 
     public void replaceTableName(TableName name, String replacement) {
-        replacements.put(requireNonNull(ranges.get(name)), replacement);
+        replacements.put(getRange(name), replacement);
     }
 
-    /** Ignores a {@code reference} of another text, and one in an item whose label is referenced but is no valid alias. */
+    /** Ignores a {@code reference} of another text. */
     public void qualifyColumn(ColumnReference reference, String qualifiedName) {
         TokenCursor.TextRange range = ranges.get(reference);
         if (range != null) {
-            qualifiedColumns.put(range, qualifiedName);
+            replaceRange(range, qualifiedName);
         }
     }
 
-    /** Each enclosing select item keeps its label as an alias, unless nothing references it and MySQL would refuse it. */
+    /** Each enclosing select item keeps its label as an alias, unless MySQL would refuse it. */
     private void replaceRange(TokenCursor.TextRange range, String replacement) {
         replacements.put(range, replacement);
         streamLabeledItems(range)
-                .filter(item -> SqlText.isValidName(item.label()) || isReferenced(item.label()))
-                .forEach(item -> insertText(
-                        requireNonNull(ranges.get(item)).end(), " AS " + SqlText.quoteIdentifier(item.label())));
+                .filter(item -> SqlText.isValidName(item.label()))
+                .forEach(item -> setAlias(item, item.label()));
+    }
+
+    /** Gives {@code item}, which has no alias in the original text, {@code alias}. */
+    public void setAlias(SelectItem item, String alias) {
+        insertText(getRange(item).end(), " AS " + SqlText.quoteIdentifier(alias));
     }
 
     /** Returns the select items whose labels contain the text of {@code range}. */
@@ -84,14 +116,7 @@ public final class QueryRewriter {
                         && range.end() <= entry.getValue().end())
                 .flatMap(entry ->
                         entry.getKey() instanceof SelectItem.SingleColumn item ? Stream.of(item) : Stream.empty())
-                .filter(item -> item.alias() == null && !(item.expression() instanceof ColumnReference));
-    }
-
-    private boolean isReferenced(String label) {
-        return wildcardColumnNames.contains(label)
-                || ranges.keySet().stream()
-                        .anyMatch(node -> node instanceof ColumnReference column
-                                && column.name().equalsIgnoreCase(label));
+                .filter(SelectItem::hasGeneratedLabel);
     }
 
     /** Gives the natural {@code join} the explicit {@code condition}. Ignores a join of another text. */
@@ -103,21 +128,26 @@ public final class QueryRewriter {
         }
     }
 
-    /** Does nothing if a table of the query is outside {@code database}, or needs its qualifier. */
+    /** Does nothing if a table of the query is outside {@code database}. */
     public void removeDatabaseQualifiers(String database) {
-        for (Object node : ranges.keySet()) {
-            if (node instanceof TableName name
-                    && name.database() != null
-                    && (!database.equals(name.database()) || isShadowedByCommonTable(name))) {
-                return;
-            }
+        List<TableName> qualifiedTables = streamNodes(TableName.class)
+                .filter(name -> name.database() != null)
+                .toList();
+        if (qualifiedTables.stream().anyMatch(name -> !database.equals(name.database()))) {
+            return;
         }
+        streamNodes(With.CommonTable.class)
+                .map(With.CommonTable::name)
+                .filter(name -> qualifiedTables.stream().map(TableName::name).anyMatch(name::equalsIgnoreCase))
+                .distinct()
+                .sorted()
+                .forEach(this::renameCommonTables);
         for (Object node : ranges.keySet()) {
             if (node instanceof TableName name && name.database() != null) {
-                replaceRange(requireNonNull(ranges.get(name)), SqlText.quoteIdentifier(name.name()));
+                replaceRange(getRange(name), SqlText.quoteIdentifier(name.name()));
             } else if (node instanceof ColumnReference column && database.equals(column.database())) {
                 replaceRange(
-                        requireNonNull(ranges.get(column)),
+                        getRange(column),
                         SqlText.quoteIdentifier(requireNonNull(column.table())) + "."
                                 + SqlText.quoteIdentifier(column.name()));
             } else if (node instanceof SelectItem.AllColumns wildcard
@@ -129,15 +159,61 @@ public final class QueryRewriter {
         }
     }
 
-    /** Assumes that the scope of a common table expression extends to the end of the text. */
-    private boolean isShadowedByCommonTable(TableName name) {
-        int offset = requireNonNull(ranges.get(name)).start();
-        return ranges.keySet().stream()
-                .anyMatch(node -> node instanceof With with
-                        && with.tables().stream()
-                                .filter(table -> table.name().equalsIgnoreCase(name.name()))
-                                .map(table -> requireNonNull(ranges.get(table)))
-                                .anyMatch(range -> offset >= (with.recursive() ? range.start() : range.end())));
+    private <T> Stream<T> streamNodes(Class<T> type) {
+        return ranges.keySet().stream().filter(type::isInstance).map(type::cast);
+    }
+
+    private <T> Stream<T> streamTables(Class<T> type) {
+        return streamNodes(QueryBody.Select.class)
+                .flatMap(select -> select.from().stream())
+                .flatMap(TableReference::streamTables)
+                .filter(type::isInstance)
+                .map(type::cast);
+    }
+
+    private TokenCursor.TextRange getRange(Object node) {
+        return requireNonNull(ranges.get(node));
+    }
+
+    /** Renames the common table expressions called {@code name}. Their references keep it as an alias. */
+    private void renameCommonTables(String name) {
+        String newName = SqlText.quoteIdentifier(generateName("cte_"));
+        streamNodes(With.CommonTable.class)
+                .filter(table -> table.name().equals(name))
+                .forEach(table -> {
+                    int start = getRange(table).start();
+                    int nameLength = SqlParser.openStoredText(text.substring(start))
+                            .peek()
+                            .end();
+                    replaceRange(new TokenCursor.TextRange(start, start + nameLength), newName);
+                });
+        streamTables(TableReference.NamedTable.class)
+                .filter(table -> table.name().equals(new TableName(null, name)) && isCommonTable(table.name()))
+                .forEach(table -> replaceRange(
+                        getRange(table.name()),
+                        table.alias() == null ? newName + " " + SqlText.quoteIdentifier(name) : newName));
+    }
+
+    /** Returns {@code prefix} with a number, such that the result is new and occurs nowhere in the text. */
+    private String generateName(String prefix) {
+        String name;
+        do {
+            name = prefix + ++lastNameNumber;
+        } while (Ascii.toLowerCase(text).contains(Ascii.toLowerCase(name)));
+        return name;
+    }
+
+    /** Returns whether {@code name} is in the scope of a common table expression of that name. */
+    private boolean isCommonTable(TableName name) {
+        int offset = getRange(name).start();
+        return streamNodes(Query.class)
+                .anyMatch(query -> query.with() != null
+                        && offset < getRange(query).end()
+                        && query.with().tables().stream()
+                                .filter(table -> table.name().equals(name.name()))
+                                .map(this::getRange)
+                                .anyMatch(range -> offset
+                                        >= (requireNonNull(query.with()).recursive() ? range.start() : range.end())));
     }
 
     private void insertText(int offset, String insertion) {
@@ -145,12 +221,6 @@ public final class QueryRewriter {
     }
 
     public String buildText() {
-        qualifiedColumns.forEach((range, qualifiedName) -> {
-            if (streamLabeledItems(range)
-                    .allMatch(item -> SqlText.isValidName(item.label()) || !isReferenced(item.label()))) {
-                replaceRange(range, qualifiedName);
-            }
-        });
         StringBuilder result = new StringBuilder(text);
         replacements.forEach((range, replacement) -> {
             // Adjacent backticks would be an escaped one.

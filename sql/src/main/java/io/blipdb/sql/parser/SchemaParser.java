@@ -103,7 +103,7 @@ final class SchemaParser {
             if (options == null) {
                 throw tokens.createError("expected a database option");
             }
-            return new AlterDatabase(name, options);
+            return new AlterDatabase(name == null ? null : NameParser.requireDatabaseName(name), options);
         }
         return tokens.accept("USER") ? AccountParser.parseAlterUser(tokens) : parseView(tokens, ViewMode.ALTER);
     }
@@ -132,7 +132,7 @@ final class SchemaParser {
                 : tokens.expectAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "USER", "ROLE");
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
         return switch (object) {
-            case "DATABASE", "SCHEMA" -> new DropDatabase(NameParser.parseIdentifier(tokens), ifExists);
+            case "DATABASE", "SCHEMA" -> new DropDatabase(NameParser.parseDatabaseName(tokens), ifExists);
             case "USER", "ROLE" ->
                 new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
             case "VIEW" -> new DropView(parseDroppedNames(tokens), ifExists);

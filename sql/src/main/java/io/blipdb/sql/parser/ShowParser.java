@@ -60,7 +60,7 @@ final class ShowParser {
             case "VIEW" -> new ShowCreateView(NameParser.parseTableName(tokens));
             default -> {
                 boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
-                yield new ShowCreateDatabase(NameParser.parseIdentifier(tokens), ifNotExists);
+                yield new ShowCreateDatabase(NameParser.parseDatabaseName(tokens), ifNotExists);
             }
         };
     }
@@ -97,7 +97,7 @@ final class ShowParser {
             table = name.name();
         }
         if (KINDS_IN_DATABASE.contains(kind) && tokens.acceptAny("FROM", "IN")) {
-            database = NameParser.parseIdentifier(tokens);
+            database = NameParser.parseDatabaseName(tokens);
         }
         String pattern =
                 kind != ListingKind.INDEXES && tokens.accept("LIKE") ? LiteralParser.parseString(tokens) : null;

@@ -22,19 +22,6 @@ class DefinitionKnownIssuesTest {
         servers = new ServerComparison(directory);
     }
 
-    @Test
-    @ExpectedFailure(issue = "view_reads_outer_column", message = "MySQL: error 1356, BlipDB: \\[2]")
-    void viewFailsAfterAColumnOfItsSubqueryIsRenamed() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (seat_id INT);
-                CREATE TABLE sale (seat_id INT);
-                INSERT INTO seat VALUES (1), (2);
-                INSERT INTO sale VALUES (2);
-                CREATE VIEW sold AS SELECT seat_id FROM seat WHERE seat_id IN (SELECT seat_id FROM sale);
-                ALTER TABLE sale RENAME COLUMN seat_id TO seat_number;
-                SELECT COUNT(*) FROM sold""");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL"})
     @ExpectedFailure(issue = "generated_text_keeps_display_format", message = "MySQL: \\[65], BlipDB: \\[(A|0065)]")

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.blipdb.testkit.differential.ServerComparison.ClientSession;
 import java.nio.file.Path;
 import java.sql.ResultSet;
@@ -7,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -56,6 +59,8 @@ class DumpComparisonTest {
                 "SELECT (SELECT MAX(id) FROM shop.seat WHERE shop.seat.id > 0 AND shop.seat.id < 100 AND shop.seat.id <> 50)",
                 "SELECT seat.id FROM shop.seat NATURAL JOIN shop.order",
                 "WITH seat AS (SELECT id + 1 AS id FROM shop.seat) SELECT id FROM seat",
+                "WITH seat AS (SELECT 9 AS id) SELECT id FROM shop.seat",
+                "SELECT (WITH seat AS (SELECT 9 AS id) SELECT id FROM seat) + id AS total FROM shop.seat",
                 "WITH sold AS (SELECT id FROM shop.seat) SELECT id FROM sold UNION ALL TABLE shop.seat"
             })
     void copiedViewReadsTheCopiedTables(String query) throws Exception {
@@ -70,6 +75,18 @@ class DumpComparisonTest {
                             SELECT column_name FROM information_schema.columns
                             WHERE table_schema = DATABASE() AND table_name = 'report' ORDER BY ordinal_position""");
         });
+    }
+
+    /** MySQL's copy of such a view reads only the common table expression. */
+    @Test
+    void dumpedViewReadsBothATableAndTheCommonTableOfItsName() throws Exception {
+        String table = "CREATE TABLE seat (id INT); ";
+        String shown = servers.executeOnNode("CREATE DATABASE venue; USE venue; " + table + """
+                CREATE VIEW report AS WITH seat AS (SELECT 9 AS id) SELECT seat.id + stored_seat.id FROM seat, venue.seat stored_seat LIMIT 1;
+                SHOW CREATE VIEW report""");
+        String query = shown.substring(shown.indexOf("WITH"), shown.indexOf(" LIMIT"));
+        assertThat(servers.executeOnNode(table + "INSERT INTO seat VALUES (7); " + query))
+                .isEqualTo("[16]");
     }
 
     /** Makes a new database the default one. Like the mysql client, it converts each CR LF of a statement to LF. */

@@ -64,7 +64,17 @@ class ParameterComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hash IN (?, 1)", "hash BETWEEN 0 AND ?", "hash = COALESCE(?, hash)"})
+    @ValueSource(
+            strings = {
+                "hash IN (?, 1)",
+                "hash BETWEEN 0 AND ?",
+                "hash = COALESCE(?, hash)",
+                "hash MOD ? = 0",
+                "hash DIV ? = 1",
+                "FIELD(hash, ?)",
+                "COALESCE(?, hash, 0e0) > 0",
+                "COALESCE(?, hash, '') > 0"
+            })
     void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
         servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
             var session = connector.openSession();
@@ -97,5 +107,40 @@ class ParameterComparisonTest {
                 SET @letter = 'a';
                 SET NAMES binary;
                 EXECUTE comparison USING @letter""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET NAMES utf8mb3; PREPARE query FROM 'SELECT ? = ''a'''",
+                "SET NAMES latin1; PREPARE query FROM 'SELECT ? = ''a'''",
+                "PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE name = ?'"
+            })
+    void parameterOutsideItsCharacterSetIsRefused(String preparation) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20) CHARACTER SET latin1);
+                INSERT INTO customer VALUES ('?');
+                SET @emoji = _utf8mb4 X'F09F9880';
+                %s;
+                EXECUTE query USING @emoji""".formatted(preparation));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "? = 'É'",
+                "? LIKE 'É'",
+                "HEX(UPPER(?))",
+                "CONCAT(?, 'x') = 'ÉX'",
+                "name IN (?, 'x')",
+                "name LIKE ?"
+            })
+    void binaryParameterTakesTheCollationOfItsContext(String expression) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20) CHARACTER SET latin1);
+                INSERT INTO customer VALUES (X'C3A9');
+                PREPARE comparison FROM "SELECT %s FROM customer";
+                SET @letter = _binary X'C3A9';
+                EXECUTE comparison USING @letter""".formatted(expression));
     }
 }

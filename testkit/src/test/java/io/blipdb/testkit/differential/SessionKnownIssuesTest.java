@@ -51,36 +51,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "dumped_view_with_cte_keeps_database", message = "MySQL: \\[7], BlipDB: \\[]")
-    void copiedViewWithACommonTableOfTheSameNameReadsTheCopiedTable() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            session.executeScript("""
-                    CREATE TABLE seat (id INT);
-                    CREATE VIEW report AS WITH seat AS (SELECT 9 AS id) SELECT id FROM %s.seat""".formatted(session.connection().getCatalog()));
-            DumpComparisonTest.copyDefinitions(session, "seat", "report");
-            return session.executeScript("INSERT INTO seat VALUES (7); SELECT id FROM report");
-        });
-    }
-
-    @Test
-    @ExpectedFailure(issue = "qualified_column_skips_derived_table", message = "MySQL: \\[2], BlipDB: \\[1]")
-    void columnWithADatabaseResolvesToTheNearestAlias() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            return session.executeScript("""
-                    CREATE TABLE seat (id INT); INSERT INTO seat VALUES (1);
-                    SELECT (SELECT %s.seat.id FROM (SELECT 2 AS id) seat) FROM seat""".formatted(session.connection().getCatalog()));
-        });
-    }
-
-    @Test
-    @ExpectedFailure(issue = "qualified_column_skips_derived_table", message = "MySQL: \\[0], BlipDB: error 1066")
-    void tableAndDerivedTableCanShareAName() throws Exception {
-        servers.assertSameResult("CREATE TABLE seat (id INT); SELECT COUNT(*) FROM seat, (SELECT 1 AS price) seat");
-    }
-
-    @Test
     @ExpectedFailure(issue = "dumped_label_loses_carriage_return", message = "MySQL: true, BlipDB: false")
     void copiedViewKeepsALabelWithALineBreak() throws Exception {
         servers.assertSameResult("mysql", "", connector -> {

@@ -38,7 +38,6 @@ class SqlKnownIssuesTest {
                 "SELECT DAY(LAST_DAY('0000-02-01'))",
                 "SELECT _rowid FROM event WHERE id = 1",
                 "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
-                "CREATE VIEW twice AS SELECT id + 1, id + 1 FROM event",
                 "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
                 "UPDATE IGNORE entry SET event_id = (SELECT id FROM event) WHERE id = 1",
                 "CREATE TABLE seat (code VARCHAR(5)); INSERT INTO seat VALUES ('abc'); SET sql_mode = ''; ALTER TABLE seat MODIFY code VARCHAR(2)",
@@ -66,29 +65,6 @@ class SqlKnownIssuesTest {
                 SELECT result FROM report WHERE id = '1'""".formatted(viewQuery));
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT id FROM seat GROUP BY id HAVING EXISTS (SELECT 1 FROM sale WHERE seat_id = id)",
-                "SELECT ROW_NUMBER() OVER (ORDER BY id) AS a, RANK() OVER (ORDER BY id) AS b FROM seat, sale",
-                "SELECT id + 1 FROM seat, sale GROUP BY id + 1 WITH ROLLUP",
-                "SELECT * FROM (SELECT CASE WHEN seat_id > 100 THEN seat_id * 100 WHEN seat_id > 50 THEN 0 ELSE id END FROM seat, sale) d",
-                "SELECT GROUPING(id) FROM seat, sale GROUP BY id WITH ROLLUP"
-            })
-    @ExpectedFailure(
-            issue = "view_keeps_unqualified_names",
-            message = "MySQL: \\[.+], BlipDB: (\\[]|error (1052|3602))")
-    void addedColumnDoesNotChangeAView(String viewQuery) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT);
-                CREATE TABLE sale (seat_id INT);
-                INSERT INTO seat VALUES (3);
-                INSERT INTO sale VALUES (3);
-                CREATE VIEW report AS %s;
-                ALTER TABLE sale ADD id INT;
-                SELECT * FROM report ORDER BY 1""".formatted(viewQuery));
-    }
-
     @Test
     @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0.333333333, x], BlipDB: \\[0.3333, x]")
     void quotientInAUnionWithTextKeepsItsDigits() throws Exception {
@@ -96,12 +72,6 @@ class SqlKnownIssuesTest {
                 CREATE TABLE seat (id INT);
                 INSERT INTO seat VALUES (1);
                 SELECT * FROM (SELECT id / 3 FROM seat UNION ALL SELECT 'x') d""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "view_refuses_repeated_label", message = "MySQL: 0 affected, BlipDB: error 1060")
-    void viewGetsDistinctNamesForRepeatedLabels() throws Exception {
-        servers.assertSameResult("CREATE TABLE seat (id INT); CREATE VIEW report AS SELECT id + 1, id + 1 FROM seat");
     }
 
     @Test
@@ -151,7 +121,7 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hash MOD ? = 0", "FIELD(hash, ?)", "COALESCE(?, hash, 0e0) > 0"})
+    @ValueSource(strings = {"hash / ? = 1", "? MOD hash = 0"})
     @ExpectedFailure(issue = "large_unsigned_parameter_is_negative", message = "MySQL: 1, BlipDB: 0")
     void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
         servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
@@ -166,19 +136,6 @@ class SqlKnownIssuesTest {
                 return rows.next() ? rows.getString(1) : "no row";
             }
         });
-    }
-
-    @Test
-    @ExpectedFailure(issue = "dumped_view_has_long_alias", message = "MySQL: error 1166, BlipDB: 0 affected")
-    void mySqlAcceptsTheDumpOfAViewWithALongQualifiedItem() throws Exception {
-        String table = "CREATE TABLE seat (id INT); ";
-        String shown = servers.executeOnNode("CREATE DATABASE venue; USE venue; " + table + """
-                CREATE VIEW report AS SELECT * FROM (
-                    SELECT CASE WHEN id > 100 THEN id * 100 WHEN id > 50 THEN 0 ELSE venue.seat.id END FROM seat) d;
-                SHOW CREATE VIEW report""");
-        String query = shown.substring(shown.indexOf("SELECT"), shown.lastIndexOf(") d")) + ") d";
-
-        servers.assertSameResult(table + "CREATE VIEW report AS " + query);
     }
 
     @ParameterizedTest
@@ -210,32 +167,6 @@ class SqlKnownIssuesTest {
                 CREATE TABLE sale (id INT, sold_at DATETIME, paid_at TIMESTAMP);
                 INSERT INTO sale VALUES (1, '2024-01-01 10:00:00', '2024-01-02 03:00:00');
                 SELECT %s(sold_at, IF(id = 1, sold_at, paid_at)) FROM sale""".formatted(functionName));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SET NAMES utf8mb3; PREPARE query FROM 'SELECT ? = ''a'''",
-                "SET NAMES latin1; PREPARE query FROM 'SELECT ? = ''a'''",
-                "PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE name = ?'"
-            })
-    @ExpectedFailure(issue = "unconvertible_parameter_is_accepted", message = "MySQL: error 3988, BlipDB: \\[0]")
-    void parameterOutsideItsCharacterSetIsRefused(String preparation) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE customer (name VARCHAR(20) CHARACTER SET latin1);
-                INSERT INTO customer VALUES ('?');
-                SET @emoji = _utf8mb4 X'F09F9880';
-                %s;
-                EXECUTE query USING @emoji""".formatted(preparation));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "binary_parameter_is_compared_as_bytes", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void binaryParameterTakesTheCollationOfALiteral() throws Exception {
-        servers.assertSameResult("""
-                PREPARE comparison FROM 'SELECT ? = ''A''';
-                SET @letter = _binary 'a';
-                EXECUTE comparison USING @letter""");
     }
 
     @ParameterizedTest

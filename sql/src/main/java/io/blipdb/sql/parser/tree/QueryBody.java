@@ -14,6 +14,11 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Set
         };
     }
 
+    /** Returns the select items that name the result's columns. VALUES has none. */
+    default List<SelectItem> getFirstItems() {
+        return getFirstBlock() instanceof Select select ? select.items() : List.of();
+    }
+
     /** A query block. {@code from} holds the comma-separated references and is empty for DUAL.
      * {@code timeoutMillis} is the argument of a MAX_EXECUTION_TIME hint, or 0. */
     record Select(

@@ -4,6 +4,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An element of a select list. */
 public sealed interface SelectItem {
+    /** Returns whether the label is neither an alias nor the name of a column. */
+    default boolean hasGeneratedLabel() {
+        return this instanceof SingleColumn item
+                && item.alias() == null
+                && !(item.expression() instanceof ExpressionNode.ColumnReference);
+    }
+
     /** {@code *} or {@code table.*}. */
     record AllColumns(@Nullable TableName table) implements SelectItem {}
 

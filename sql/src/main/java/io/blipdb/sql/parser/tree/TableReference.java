@@ -1,10 +1,18 @@
 package io.blipdb.sql.parser.tree;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An element of a FROM clause. */
 public sealed interface TableReference {
+    /** Returns the tables of this reference, without its joins, in the order in which they are written. */
+    default Stream<TableReference> streamTables() {
+        return this instanceof Join join
+                ? Stream.concat(join.left().streamTables(), join.right().streamTables())
+                : Stream.of(this);
+    }
+
     /** A table, view or common table expression. */
     record NamedTable(TableName name, @Nullable String alias, List<IndexHint> indexHints) implements TableReference {}
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -315,21 +317,46 @@ class BlockScope implements Scope {
         if (column == null) {
             return null;
         }
-        reportColumns(reference, isInSubquery);
+        reportColumn(reference, column, isInSubquery);
         return bindColumn(column);
     }
 
-    /** Reports the unqualified columns of this block in {@code node} whose names another table in scope could acquire. */
-    final void reportColumns(ExpressionNode node, boolean isInSubquery) {
-        if (!(getState().getContext() instanceof NameResolutionListener listener)
-                || (!isInSubquery && namespace.tables().size() < 2)) {
-            return;
-        }
-        TableColumn column = findColumn(node);
-        if (column != null && node instanceof ColumnReference reference && reference.table() == null) {
+    /** Reports an unqualified {@code reference} to {@code column} if another table is in scope. */
+    final void reportColumn(ColumnReference reference, TableColumn column, boolean isInSubquery) {
+        if (getState().getContext() instanceof NameResolutionListener listener
+                && reference.table() == null
+                && (isInSubquery
+                        || environment.outerScope() != null
+                        || namespace.tables().size() > 1)) {
             listener.recordColumn(reference, column, namespace.tables());
         }
+    }
+
+    /** Reports the columns in {@code node}, which is not bound because an equivalent expression is. */
+    final void reportColumns(ExpressionNode node, boolean isInSubquery) {
+        if (!(getState().getContext() instanceof NameResolutionListener)) {
+            return;
+        }
+        if (node instanceof ColumnReference reference) {
+            BlockScope owner = this;
+            while (owner.findMatches(node).isEmpty()
+                    && !owner.hasAlias(reference)
+                    && owner.environment.outerScope() != null) {
+                owner = requireNonNull(owner.environment.outerScope());
+            }
+            List<TableColumn> matches = owner.findMatches(node);
+            if (matches.size() == 1) {
+                owner.reportColumn(reference, matches.getFirst(), isInSubquery || !owner.equals(this));
+            }
+        } else if (SubqueryBinder.isSubquery(node) && !boundSubqueries.containsKey(node)) {
+            var _ = bindSubquery(node);
+        }
         ExpressionNodes.getChildren(node).forEach(child -> reportColumns(child, isInSubquery));
+    }
+
+    /** Returns whether {@code reference} can denote a select item of this block. */
+    boolean hasAlias(ColumnReference reference) {
+        return false;
     }
 
     Expression bindColumn(TableColumn column) {

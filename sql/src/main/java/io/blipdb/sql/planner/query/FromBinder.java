@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -119,7 +120,9 @@ final class FromBinder {
         if (tables.size() == Dependencies.MAXIMUM_TABLE_COUNT) {
             throw new SqlException(ErrorCode.TOO_MANY_TABLES, Dependencies.MAXIMUM_TABLE_COUNT);
         }
-        if (tables.stream().anyMatch(table -> table.matchesName(named.name()))) {
+        if (tables.stream()
+                .anyMatch(table -> table.matchesName(named.name())
+                        && Objects.equals(table.getDatabaseName(), named.name().database()))) {
             throw new SqlException(ErrorCode.NONUNIQ_TABLE, named.name().name());
         }
         tables.add(new SourceTable(named.name(), named.relation(), tables.size(), dependencies, block));

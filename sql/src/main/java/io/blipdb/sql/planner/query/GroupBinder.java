@@ -111,7 +111,8 @@ final class GroupBinder {
     @Nullable
     Expression bindSpecial(ExpressionNode node) {
         if (node instanceof AggregateCall call) {
-            return findAggregatingBlock(call).bindAggregate(call);
+            GroupBinder owner = findAggregatingBlock(call);
+            return owner.bindAggregate(call, !owner.equals(this));
         }
         if (isCallOf(node, "GROUPING")) {
             return bindGroupingFunction(ExpressionNodes.getChildren(node));
@@ -121,6 +122,7 @@ final class GroupBinder {
         }
         int keyIndex = equivalence.findIndex(keyNodes, node);
         if (keyIndex >= 0 && rollup != null) {
+            reportKeyColumns(node);
             return bindRollupKey(rollup, keyIndex);
         }
         if (keyIndex < 0 && !isCallOf(node, "ANY_VALUE")) {
@@ -169,6 +171,14 @@ final class GroupBinder {
         return node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase(name);
     }
 
+    /** The names in {@code node} resolve as in the key that it repeats. */
+    private void reportKeyColumns(ExpressionNode node) {
+        Clause clause = scope.getClause();
+        scope.setClause(Clause.GROUP_BY);
+        scope.reportColumns(node, false);
+        scope.setClause(clause);
+    }
+
     private Expression bindRollupKey(SortedAggregation.Rollup slots, int keyIndex) {
         return scope.markComputed(
                 new RowValue(slots.keySlots()[keyIndex], keys.get(keyIndex).type(), true)
@@ -190,6 +200,7 @@ final class GroupBinder {
             if (keyIndexes[index] < 0) {
                 throw new SqlException(ErrorCode.FIELD_IN_GROUPING_NOT_GROUP_BY, index + 1);
             }
+            reportKeyColumns(argument);
         }
         return scope.markComputed(new GroupingFunction(keyIndexes, rollup.levelSlot()));
     }
@@ -219,7 +230,7 @@ final class GroupBinder {
                         .anyMatch(child -> !(child instanceof AggregateCall) && namesColumnOf(block, child));
     }
 
-    private Expression bindAggregate(AggregateCall call) {
+    private Expression bindAggregate(AggregateCall call, boolean isInSubquery) {
         if (!seesGroups()) {
             throw new SqlException(ErrorCode.INVALID_GROUP_FUNC_USE);
         }
@@ -250,7 +261,9 @@ final class GroupBinder {
                     call.distinct() && !listsRows(call) ? arguments : List.of()));
         }
         // The arguments of a repeated call are not bound again.
-        scope.reportColumns(call, false);
+        isInAggregate = true;
+        scope.reportColumns(call, isInSubquery);
+        isInAggregate = false;
         return scope.markComputed(resultValues.get(index));
     }
 

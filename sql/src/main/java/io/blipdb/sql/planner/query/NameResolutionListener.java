@@ -6,7 +6,7 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.List;
 
-/** A planning context that receives the name resolutions that an added column could change. */
+/** A planning context that receives the name resolutions that an added or removed column could change. */
 public interface NameResolutionListener {
     /** Reports that the unqualified {@code reference} denotes {@code column}, in a block that has {@code tables}. */
     void recordColumn(ColumnReference reference, TableColumn column, List<SourceTable> tables);

@@ -43,10 +43,18 @@ record Namespace(List<SourceTable> tables, List<TableColumn> columns) {
                 : tables.stream().filter(table -> table.matchesName(qualifier)).flatMap(Namespace::streamColumns);
     }
 
+    /** As in MySQL, a {@code reference} with a database denotes the first match, which may be in a derived table. */
     List<TableColumn> findMatches(ExpressionNode.ColumnReference reference) {
-        return streamQualifiedColumns(
-                        reference.table() == null ? null : new TableName(reference.database(), reference.table()))
-                .filter(column -> column.getName().equalsIgnoreCase(reference.name()))
-                .toList();
+        TableName qualifier = reference.table() == null ? null : new TableName(reference.database(), reference.table());
+        Stream<TableColumn> candidates = qualifier == null
+                ? columns.stream()
+                : tables.stream()
+                        .filter(table -> table.getDatabaseName() == null
+                                ? table.getAlias().equals(qualifier.name())
+                                : table.matchesName(qualifier))
+                        .flatMap(Namespace::streamColumns);
+        Stream<TableColumn> matches =
+                candidates.filter(column -> column.getName().equalsIgnoreCase(reference.name()));
+        return (reference.database() == null ? matches : matches.limit(1)).toList();
     }
 }

@@ -14,6 +14,7 @@ import io.blipdb.sql.planner.optimizer.OutputColumn;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The scope of a SELECT, whose later clauses can also refer to select items, aggregates and window functions. */
@@ -82,10 +83,13 @@ final class SelectScope extends BlockScope {
                     case FROM, ON, WHERE, VALUES -> false;
                 };
         if (seesAliases && getClause() == Clause.HAVING && !groups.isInAggregate()) {
-            Expression grouped = bindHavingName(reference);
-            return grouped == null && isInSubquery && !groups.isGrouped()
+            // In a block without groups, a subquery sees the columns before the select items.
+            Expression ungrouped = isInSubquery
+                            && !groups.isGrouped()
+                            && findMatches(reference).size() == 1
                     ? super.bindLocalName(reference, true)
-                    : grouped;
+                    : null;
+            return ungrouped != null ? ungrouped : bindHavingName(reference, isInSubquery);
         }
         Expression column = super.bindLocalName(reference, isInSubquery);
         int index = column == null && seesAliases ? items.findItem(reference) : -1;
@@ -93,9 +97,10 @@ final class SelectScope extends BlockScope {
     }
 
     /** Outside aggregates, HAVING sees only the GROUP BY columns and then the select items. */
-    private @Nullable Expression bindHavingName(ColumnReference reference) {
+    private @Nullable Expression bindHavingName(ColumnReference reference, boolean isInSubquery) {
         for (ExpressionNode key : groups.getKeyNodes()) {
             if (mayDenote(reference, key)) {
+                reportHavingName(reference, key, isInSubquery);
                 return bindColumn(requireNonNull(findColumn(key)));
             }
         }
@@ -106,12 +111,27 @@ final class SelectScope extends BlockScope {
         if (ExpressionNodes.containsMatch(items.getNodes().get(index), ExpressionNode.WindowCall.class::isInstance)) {
             throw new SqlException(ErrorCode.WINDOW_INVALID_WINDOW_FUNC_ALIAS_USE, reference.name());
         }
+        reportHavingName(reference, items.getNodes().get(index), isInSubquery);
         Conjunct.Operand unrounded = items.findUnroundedAggregate(index);
         if (unrounded != null) {
             getQueryBinder().markDependencies(this, unrounded.dependencies());
             return unrounded.expression();
         }
         return markComputed(items.getOutputs().get(index).requireValue(OutputColumn.Stage.BEFORE_HAVING));
+    }
+
+    /** Only the table of a subquery can hide {@code target}, a key or select item, from {@code reference}. */
+    private void reportHavingName(ColumnReference reference, ExpressionNode target, boolean isInSubquery) {
+        if (isInSubquery && mayDenote(reference, target)) {
+            reportColumn(reference, requireNonNull(findColumn(target)), true);
+        }
+    }
+
+    @Override
+    boolean hasAlias(ColumnReference reference) {
+        return IntStream.range(0, items.getNodes().size())
+                .mapToObj(items::getName)
+                .anyMatch(reference.name()::equalsIgnoreCase);
     }
 
     private Expression expandAlias(int index) {

@@ -38,6 +38,7 @@ import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -103,12 +104,17 @@ final class TableBinder {
                 bindSchemaObject(name, table.indexHints(), findLockingClause(new TableName(name.database(), alias))));
     }
 
-    /** Checks that each table that a locking clause names is one of {@code tables}. */
+    /** Checks that each table that a locking clause names is one of {@code tables}, and is named once. */
     void checkLockedTables(List<SourceTable> tables) {
+        Set<SourceTable> lockedTables = new HashSet<>();
         for (LockingClause clause : lockingClauses) {
             for (TableName name : clause.tables()) {
-                if (tables.stream().noneMatch(table -> table.matchesName(name))) {
-                    throw new SqlException(ErrorCode.UNRESOLVED_TABLE_LOCK, "`" + name.name() + "`");
+                SourceTable locked = tables.stream()
+                        .filter(table -> table.matchesName(name))
+                        .findFirst()
+                        .orElseThrow(() -> new SqlException(ErrorCode.UNRESOLVED_TABLE_LOCK, "`" + name.name() + "`"));
+                if (!lockedTables.add(locked)) {
+                    throw new SqlException(ErrorCode.DUPLICATE_TABLE_LOCK, "`" + name.name() + "`");
                 }
             }
         }

@@ -81,6 +81,9 @@ final class WindowBinder {
         WindowSpecification specification = resolveInheritance(call.window());
         SortSpecification sort = new SortSpecification(specification.partitionBy(), specification.orderBy());
         Window window = windows.computeIfAbsent(sort, this::bindWindow);
+        // The keys of a repeated window are not bound again.
+        sort.partitionBy.forEach(key -> scope.reportColumns(key, false));
+        sort.orderBy.forEach(key -> scope.reportColumns(key.expression(), false));
         if (!treatsPeersAlike(name, call.function(), specification.frame())) {
             windows.put(sort, new Window(window.partitionKeys(), window.orderKeys(), window.functions(), true));
         }

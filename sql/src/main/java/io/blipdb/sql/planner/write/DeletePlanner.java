@@ -23,7 +23,6 @@ import io.blipdb.sql.planner.query.RowSourcePlanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Plans DELETE from one or several tables. */
 final class DeletePlanner {
@@ -102,7 +101,7 @@ final class DeletePlanner {
 
     private static List<SourceTable> resolveTargets(Delete delete, List<SourceTable> tables, PlanningContext context) {
         List<TableReference> references =
-                delete.tables().stream().flatMap(DeletePlanner::streamTables).toList();
+                delete.tables().stream().flatMap(TableReference::streamTables).toList();
         List<SourceTable> targets = new ArrayList<>();
         for (TableName name : delete.targets()) {
             List<SourceTable> matches = IntStream.range(0, tables.size())
@@ -120,13 +119,6 @@ final class DeletePlanner {
             targets.add(matches.getFirst());
         }
         return targets;
-    }
-
-    /** Returns the tables of {@code reference} in the order in which they are bound. */
-    private static Stream<TableReference> streamTables(TableReference reference) {
-        return reference instanceof TableReference.Join join
-                ? Stream.concat(streamTables(join.left()), streamTables(join.right()))
-                : Stream.of(reference);
     }
 
     /** A target without a database is an alias, or else a table of the default database. */

@@ -1,6 +1,7 @@
 package io.blipdb.sql.session.plan;
 
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.DeferredValue;
 import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.expression.DerivedType.Usage;
@@ -24,6 +25,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 
 /** Converts parameters to their derived types. As in MySQL, a string is converted, and a number stays a number unless it stands for a date or time. */
 final class ParameterConversions {
@@ -58,6 +60,29 @@ final class ParameterConversions {
             case TEXT_RESULT -> type.isNumeric() && isNumber(text) ? convertOperand(text, derived) : text;
             case OPERAND, DIVIDEND -> convertOperand(text, derived);
         };
+    }
+
+    /** Returns {@code bytes} as text if they are valid in the character set of {@code derived}, and else unchanged. */
+    static Object convertBytes(byte[] bytes, DerivedType derived) {
+        CharacterSet characterSet = derived.characterSet();
+        if (characterSet == null) {
+            return bytes;
+        }
+        String text = characterSet.decode(bytes);
+        return Arrays.equals(bytes, characterSet.encode(text)) ? text : bytes;
+    }
+
+    /** Throws error 3988 if converting {@code text} from {@code source} to the character set of {@code derived} loses a character. A placeholder without a type has {@code connection}. */
+    static void checkConvertible(String text, CharacterSet source, DerivedType derived, CharacterSet connection) {
+        CharacterSet target = derived.type().kind() == TypeKind.NULL ? connection : derived.characterSet();
+        if (target != null
+                && target != source
+                && !target.replaceUnsupported(text).equals(text)) {
+            throw new SqlException(
+                    ErrorCode.IMPOSSIBLE_STRING_CONVERSION,
+                    source.getDefaultCollation().getName(),
+                    target.getDefaultCollation().getName());
+        }
     }
 
     private static Object convertOperand(String text, DerivedType derived) {

@@ -113,12 +113,12 @@ public final class PreparedStatement implements AutoCloseable {
 
     /** Binds values whose strings the client has sent in {@code character_set_client}. */
     public StatementSource bindParameters(@Nullable Object[] parameters) {
-        return new Execution(parameters, false);
+        return new Execution(parameters, List.of());
     }
 
     /** Binds values whose strings count as converted to {@code character_set_connection}. */
     public StatementSource bindVariables(List<TypedValue> variables) {
-        return new Execution(variables.stream().map(TypedValue::getSignedValue).toArray(), true);
+        return new Execution(variables.stream().map(TypedValue::getSignedValue).toArray(), variables);
     }
 
     private Plan getUntypedPlan(PlanningSettings planningSettings, PlanCache cache, PlanRequest request) {
@@ -134,12 +134,15 @@ public final class PreparedStatement implements AutoCloseable {
 
     private final class Execution implements StatementSource {
         private final @Nullable Object[] parameters;
-        private final boolean hasVariables;
+
+        /** The variables that hold {@link #parameters}; empty if the client has sent those. */
+        private final List<TypedValue> variables;
+
         private @Nullable Object[] convertedParameters;
 
-        Execution(@Nullable Object[] parameters, boolean hasVariables) {
+        Execution(@Nullable Object[] parameters, List<TypedValue> variables) {
             this.parameters = parameters;
-            this.hasVariables = hasVariables;
+            this.variables = variables;
             convertedParameters = parameters;
         }
 
@@ -194,13 +197,22 @@ public final class PreparedStatement implements AutoCloseable {
             convertedParameters = parameters.clone();
             for (int i = 0; i < parameters.length; i++) {
                 if (parameters[i] instanceof String text) {
-                    CharacterSet characterSet = !hasVariables
+                    CharacterSet characterSet = variables.isEmpty()
                             ? request.state()
                                     .getVariables()
                                     .getStatementSettings()
                                     .clientCharacterSet()
                             : request.state().getPlanningSettings().collation().getCharacterSet();
+                    ParameterConversions.checkConvertible(
+                            text,
+                            variables.isEmpty()
+                                    ? characterSet
+                                    : variables.get(i).type().collation().getCharacterSet(),
+                            targets.get(i),
+                            settings.collation().getCharacterSet());
                     convertedParameters[i] = ParameterConversions.convertString(text, characterSet, targets.get(i));
+                } else if (parameters[i] instanceof byte[] bytes) {
+                    convertedParameters[i] = ParameterConversions.convertBytes(bytes, targets.get(i));
                 } else if (parameters[i] instanceof Number number) {
                     convertedParameters[i] = ParameterConversions.convertNumber(number, targets.get(i));
                 }
