@@ -83,6 +83,20 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
+    @Test
+    @ExpectedFailure(issue = "change_user_closes_routed_session", message = "the error of COM_CHANGE_USER.*but was: -1")
+    void changeOfUserOutlivesTheCrashOfItsNode() {
+        SimulatedClient client = router.openClient();
+        client.setAuthenticationSwitchListener(findNode(client)::kill);
+        // The user, a response of one byte, no database, collation 45, and a plugin that the account does not use.
+        CompletableFuture<Response> change = ScriptedRouter.sendCommand(
+                client, SimulatedClient.COM_CHANGE_USER, "root\0\1x\0-\0mysql_native_password\0");
+
+        assertThat(router.awaitResponse(change).errorNumber())
+                .as("the error of COM_CHANGE_USER")
+                .isZero();
+    }
+
     /** The bug needs no router, only a connection that streams its results. */
     @Test
     @ExpectedFailure(issue = "streamed_read_waits_beyond_limit", message = "the error of the read.*but was: 1205")

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedClient implements ClientLink {
     static final int COM_QUERY = 3;
     static final int COM_PING = 14;
+    static final int COM_CHANGE_USER = 17;
     static final int COM_STMT_PREPARE = 22;
     static final int COM_STMT_EXECUTE = 23;
 
@@ -52,6 +53,7 @@ final class SimulatedClient implements ClientLink {
     private final List<String> values = new ArrayList<>();
     private @Nullable RoutedSession session;
     private @Nullable Consumer<Response> responseHandler;
+    private Runnable authenticationSwitchListener = () -> {};
     private Expected expected = Expected.GREETING;
     private byte sequenceId;
     private int successCount;
@@ -74,6 +76,11 @@ final class SimulatedClient implements ClientLink {
         if (isClosed) {
             close();
         }
+    }
+
+    /** {@code listener} runs before the client answers a request to switch the authentication plugin. */
+    void setAuthenticationSwitchListener(Runnable listener) {
+        authenticationSwitchListener = listener;
     }
 
     void disconnect() {
@@ -124,6 +131,9 @@ final class SimulatedClient implements ClientLink {
         } else if (expected == Expected.GREETING) {
             expected = Expected.RESULT;
             sendLogin();
+        } else if (expected == Expected.RESULT && header == EOF_HEADER) {
+            authenticationSwitchListener.run();
+            sendPayload(Unpooled.EMPTY_BUFFER);
         } else if (expected == Expected.RESULT && header != 0) {
             expected = Expected.COLUMN;
         } else if (expected == Expected.COLUMN) {

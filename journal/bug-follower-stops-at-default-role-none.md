@@ -1,0 +1,9 @@
+# The follower stops at SET DEFAULT ROLE NONE
+
+**Found by** an independent test of the migration from Galera. **Open**; no fix was tried.
+
+**Symptom.** Replication stops with the message that the role `NONE` is not granted to the account.
+
+**Cause.** MariaDB logs `NONE` as a quoted string, which the follower takes for the name of a role.
+
+**Test.** `FollowerKnownIssuesTest.removalOfTheDefaultRoleIsFollowed`.
