@@ -1,0 +1,81 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Rows that a statement locks on MySQL 8.4, and that it misses or leaves unlocked here. */
+@Timeout(300)
+class MissingLockKnownIssuesTest {
+    private static final int LOCK_WAIT_TIMEOUT = 1205;
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection first = cluster.openConnection(0);
+    private final SimulatedConnection second = cluster.openConnection(1);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(first, """
+                CREATE DATABASE shop;
+                USE shop;
+                CREATE TABLE event (id INT PRIMARY KEY);
+                CREATE TABLE booking (id INT PRIMARY KEY, event_id INT, seat INT,
+                    FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE);
+                INSERT INTO event VALUES (1), (2);
+                INSERT INTO booking VALUES (9, 2, 0)""");
+        cluster.executeScript(second, "USE shop; SET innodb_lock_wait_timeout = 1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the error of INSERT.*but was: 0")
+    void insertOfAChildWaitsForTheLockOfItsParent() {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = 'READ-COMMITTED'; BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
+
+        Response insert = cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
+
+        assertThat(insert.errorNumber()).as("the error of INSERT").isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "write_source_uses_old_snapshot", message = "the bookings of the seat.*\"2\"")
+    void subqueryOfAnInsertSeesACommitAfterTheSnapshot() {
+        cluster.executeScript(first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT id FROM event");
+        cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
+
+        cluster.executeScript(first, """
+                INSERT INTO booking SELECT 2, 1, 7 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM booking WHERE seat = 7);
+                COMMIT""");
+
+        Response bookings = cluster.executeStatement(second, "SELECT id FROM booking WHERE seat = 7");
+        assertThat(bookings.listKeys()).as("the bookings of the seat").containsExactly("1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "index_scan_leaves_rejected_rows_unlocked", message = "the error of UPDATE.*but was: 0")
+    void updateWaitsForARowThatALockingIndexScanHasRejected() {
+        cluster.executeScript(first, "BEGIN; SELECT id FROM booking WHERE event_id = 2 AND seat = 7 FOR UPDATE");
+
+        Response update = cluster.executeStatement(second, "UPDATE booking SET seat = 7 WHERE id = 9");
+
+        assertThat(update.errorNumber()).as("the error of UPDATE").isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "skip_locked_misses_new_rows", message = "the locked rows.*\\[\\]")
+    void skipLockedSeesACommitAfterTheSnapshot() {
+        cluster.executeScript(first, "BEGIN; SELECT id FROM event");
+        cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
+
+        Response read = cluster.executeStatement(first, "SELECT id FROM booking WHERE seat = 7 FOR UPDATE SKIP LOCKED");
+
+        assertThat(read.listKeys()).as("the locked rows").containsExactly("1");
+    }
+}
