@@ -1,0 +1,11 @@
+# A full disk refuses the reset of root's password (open)
+
+**Found by** an independent test of the operator's tools. Release 0.2.0 has it too.
+
+**Symptom.** Without disk headroom, `node reset-root-password` fails with "The table is full". An operator who has lost the password cannot log in as root to delete data.
+
+**Cause.** The reset makes the stored catalog grow, and `CatalogEditor.checkGrowth` requires headroom for every such edit.
+
+**Open.** No fix was tried.
+
+**Test.** `OperatorKnownIssuesTest.rootPasswordIsResetOnAFullVolume`.

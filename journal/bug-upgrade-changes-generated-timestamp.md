@@ -1,0 +1,12 @@
+# An upgrade changes a generated timestamp (open)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** In the zone Europe/Berlin, release 0.2.0 stores 00:30 UTC for a unique `TIMESTAMP AS (label)` over `2024-10-27 02:30:00+01:00`, and this release 01:30 UTC.
+After the upgrade, a second row with that text is accepted. Without an upgrade, either release gives 1062.
+
+**Cause.** [The fix for the repeated hour](bug-timestamp-shifts-in-repeated-hour.md), in `LocalTimes.toInstant`, also applies to existing definitions.
+
+**Open.** No fix was tried. Like [the generated time](bug-upgrade-changes-generated-time.md), it needs a version in each column's definition, or a migration of the stored values.
+
+**Test.** `OperatorKnownIssuesTest.generatedTimestampOfAnEarlierDefinitionKeepsItsValue`. It creates its table with this release, since definitions do not record theirs. A fix must give it a definition of 0.2.0.
