@@ -9,6 +9,7 @@ import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -108,6 +109,26 @@ class RouterKnownIssuesTest {
         String read = "SELECT id, REPEAT('x', 3000000) FROM shop.seat ORDER BY id LIMIT 2 FOR UPDATE";
 
         assertThat(router.tryRequest(reader, read).errorNumber())
+                .as("the error of the read")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "disconnect_during_move_keeps_locks", message = "the error of the read.*but was: 1205")
+    void disconnectDuringAMoveReleasesRowLocks() {
+        String read = "BEGIN; SELECT price FROM shop.seat WHERE id = 1 FOR UPDATE";
+        SimulatedClient holder = router.openClient();
+        SimulatedNode node = findNode(holder);
+        router.executeRequest(holder, read);
+        Runnable resume = ProcessFaults.pauseNode(node);
+        long moveCount = router.getFailoverMoveCount();
+        var _ = ScriptedRouter.sendCommand(holder, COM_QUERY, "SELECT price FROM shop.seat");
+        cluster.waitUntil(() -> router.getFailoverMoveCount() > moveCount, () -> "the session leaves its node");
+        holder.disconnect();
+        resume.run();
+
+        assertThat(router.tryRequest(router.openClient(), "SET innodb_lock_wait_timeout = 5; " + read)
+                        .errorNumber())
                 .as("the error of the read")
                 .isZero();
     }
