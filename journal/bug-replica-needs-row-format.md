@@ -7,6 +7,8 @@ A MySQL replica stops with 1478 at a compressed table in a tablespace with `FILE
 
 **Cause.** `TableOptionParser` logs every `ROW_FORMAT` and `KEY_BLOCK_SIZE` as the default, including the values that InnoDB accepts.
 
-**Open.** No fix was tried.
+**Fix.** `ROW_FORMAT` is logged as `DYNAMIC`, whose limits are BlipDB's, and `TABLESPACE` as `innodb_file_per_table`. A replica that lacks the tablespace no longer stops either.
 
-**Test.** Two expected failures in `ReplicationKnownIssuesTest`.
+**Test.** `BinaryLogTest.replicaWithAnotherDefaultAppliesAnyRowFormatAndTablespace`, with both real servers.
+
+**Cost.** A replica does not put a table into a shared tablespace.

@@ -113,12 +113,12 @@ final class TableOptionParser {
         if (acceptOption(tokens, "ROW_FORMAT")) {
             ReplicaClause.parseValue(
                     tokens,
-                    "DEFAULT",
+                    "DYNAMIC",
                     _ -> tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT", "PAGE"));
         } else if (acceptOption(tokens, "KEY_BLOCK_SIZE")) {
             ReplicaClause.parseValue(tokens, "0", TableOptionParser::skipNumericValue);
         } else if (acceptOption(tokens, "TABLESPACE")) {
-            NameParser.parseIdentifier(tokens);
+            ReplicaClause.parseValue(tokens, " innodb_file_per_table ", NameParser::parseIdentifier);
         } else if (acceptOption(tokens, "COMPRESSION")) {
             LiteralParser.parseString(tokens);
         } else if (tokens.peek().isIdentifier()

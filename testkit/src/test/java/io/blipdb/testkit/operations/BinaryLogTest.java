@@ -138,6 +138,21 @@ class BinaryLogTest {
 
     @ParameterizedTest
     @EnumSource
+    void replicaWithAnotherDefaultAppliesAnyRowFormatAndTablespace(Product product) throws Exception {
+        SourceServer replica = startReplica(product, false);
+        replica.executeSql("SET GLOBAL innodb_default_row_format = COMPACT");
+        executeScript("""
+                USE shop;
+                CREATE TABLE artist (name VARCHAR(255) CHARSET utf8mb4 UNIQUE) ROW_FORMAT = DYNAMIC;
+                CREATE TABLE sale (id INT) ROW_FORMAT = COMPRESSED KEY_BLOCK_SIZE = 8 TABLESPACE archive;
+                ALTER TABLE sale TABLESPACE`other`;
+                INSERT INTO artist VALUES ('a'); INSERT INTO sale VALUES (1)""");
+
+        assertSameRows(replica, "SELECT * FROM shop.artist, shop.sale");
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void replicaAppliesDefinitionsThatWerePreparedInAnotherMode(Product product) throws Exception {
         SourceServer replica = startReplica(product, false);
         executeScript("""

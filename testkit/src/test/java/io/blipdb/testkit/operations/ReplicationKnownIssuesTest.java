@@ -133,33 +133,16 @@ class ReplicationKnownIssuesTest {
             strings = {
                 "ALTER TABLE seat ADD location POINT NOT NULL",
                 "ALTER TABLE seat ADD note TEXT; ALTER TABLE seat ALTER note SET DEFAULT ('x')",
-                "CREATE TABLE sale (id INT) TABLESPACE archive",
                 "CREATE VIEW report AS SELECT COUNT (*) AS total FROM seat"
             })
     @ExpectedFailure(
             issue = "replica_stops_at_accepted_definitions",
-            message = "the replica's error.*(Invalid use of NULL|can't have a default value|Tablespace|SQL syntax)")
+            message = "the replica's error.*(Invalid use of NULL|can't have a default value|SQL syntax)")
     void replicaAppliesAnAcceptedDefinition(String sql) throws Exception {
         assertReplicaApplies("CREATE TABLE seat (id INT PRIMARY KEY); INSERT INTO seat VALUES (1); " + sql);
     }
 
-    @Test
-    @ExpectedFailure(issue = "replica_needs_row_format", message = "the replica's error.*Index column size too large")
-    void replicaWithAnotherDefaultAppliesAnExplicitRowFormat() throws Exception {
-        assertReplicaApplies(
-                "CREATE TABLE artist (name VARCHAR(255) CHARSET utf8mb4 UNIQUE) ROW_FORMAT = DYNAMIC",
-                "SET GLOBAL innodb_default_row_format = COMPACT");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "replica_needs_row_format", message = "the replica's error.*uses block size 8192")
-    void replicaAppliesATableInItsCompressedTablespace() throws Exception {
-        assertReplicaApplies(
-                "CREATE TABLE sale (id INT) ROW_FORMAT = COMPRESSED KEY_BLOCK_SIZE = 8 TABLESPACE archive",
-                "CREATE TABLESPACE archive FILE_BLOCK_SIZE = 8192");
-    }
-
-    private void assertReplicaApplies(String script, String... replicaSetupStatements) throws Exception {
+    private void assertReplicaApplies(String script) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
                 var replica =
                         new SourceServer(Product.MYSQL, directory.resolve("replica"), "--replica-parallel-workers=0")) {
@@ -178,9 +161,6 @@ class ReplicationKnownIssuesTest {
                                         .toArray()));
                 executeScript(connection, "CREATE DATABASE shop; USE shop; " + script);
                 end = executeSql(connection, "SHOW BINARY LOG STATUS");
-            }
-            for (String statement : replicaSetupStatements) {
-                replica.executeSql(statement);
             }
             replica.executeSql("START REPLICA");
             Operator.waitUntil("the replica stops or reaches " + end, () -> {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +79,6 @@ class SourceDialectTest {
                 "EXTRACT(HOUR FROM duration)",
                 "CONCAT(id) = '125 '"
             })
-    @ExpectedFailure(issue = "mariadb_computes_stored_column_differently", message = "the source's value")
     void storedColumnHasTheValueOfMariaDbOrReplicationStops(String expression) throws Exception {
         createDatabase(Product.MARIADB);
 

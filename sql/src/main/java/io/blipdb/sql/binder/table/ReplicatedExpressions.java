@@ -28,7 +28,7 @@ import java.util.TreeSet;
  * binary log. {@link ReplicatedValues} judges how the result is stored.
  */
 public final class ReplicatedExpressions {
-    /** The functions that give the same results in MariaDB, under every collation. */
+    /** The functions that give the same results under every collation. */
     private static final ImmutableSet<String> COMMON_FUNCTIONS = ImmutableSet.copyOf("""
             abs sign floor ceil ceiling round truncate mod if ifnull coalesce isnull
             concat concat_ws left right substr substring mid substring_index replace reverse lpad rpad trim ltrim rtrim
@@ -36,10 +36,7 @@ public final class ReplicatedExpressions {
             date time year quarter month day dayofmonth dayofweek dayofyear weekday hour minute second datediff last_day
             curdate current_date now current_timestamp""".split("\\s"));
 
-    /** Those that give the same results in MariaDB under the same collation. */
-    private static final ImmutableSet<String> COMMON_COLLATED_FUNCTIONS =
-            ImmutableSet.of("lower", "lcase", "upper", "ucase", "nullif", "least", "greatest", "strcmp");
-
+    private final CommonSignatures signatures;
     private final Table table;
     private final Map<String, String> generationsByColumn = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, List<ExpressionNode>> computedNodesByColumn = new TreeMap<>();
@@ -53,6 +50,7 @@ public final class ReplicatedExpressions {
 
     public ReplicatedExpressions(Table table, List<AlterAction> actions) {
         this.table = table;
+        this.signatures = new CommonSignatures(ReplicatedValues.listOperands(table, actions));
         for (Column column : table.getDeclaredColumns()) {
             String text = column.source().expression();
             if (column.isGenerated() && text != null) {
@@ -81,12 +79,9 @@ public final class ReplicatedExpressions {
         }
         computedNodesByColumn.forEach((name, nodes) -> {
             for (ExpressionNode node : nodes) {
-                if (isMariaDb
-                        && node instanceof ExpressionNode.FunctionCall call
-                        && !isCallOf(call, COMMON_FUNCTIONS)
-                        && !isCallOf(call, COMMON_COLLATED_FUNCTIONS)) {
-                    throw ReplicatedValues.createError(
-                            table, name, "computing " + Ascii.toUpperCase(call.name()) + " by MariaDB's rules");
+                if (isMariaDb && !signatures.isCommon(node)) {
+                    String operation = Ascii.toUpperCase(CommonSignatures.getOperationName(node));
+                    throw ReplicatedValues.createError(table, name, "computing " + operation + " by MariaDB's rules");
                 }
             }
             if (keptStoredColumns.stream().anyMatch(column -> column.name().equals(name))

@@ -85,11 +85,11 @@ public final class ReplicatedValues {
         if (column.generatedAs() != null) {
             checkGeneratedColumn(column, column.generatedAs());
         } else if (defaultValue != null && column.expressionDefault()) {
-            Column computed = createColumn(column)
+            Column computed = createColumn(table, column)
                     .withSource(ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, defaultValue.text()));
             if (!computed.source().isCurrentTimestamp(computed.type())
                     && !STATEMENT_TIME.matcher(defaultValue.text()).matches()
-                    && !ExpressionRules.isDeterministic(listOperands(), defaultValue.text())) {
+                    && !ExpressionRules.isDeterministic(listOperands(table, actions), defaultValue.text())) {
                 throw createError(table, column.name(), "computing a nondeterministic default");
             }
             checkExpression(column, defaultValue);
@@ -156,13 +156,13 @@ public final class ReplicatedValues {
     }
 
     /** Returns the columns that a new expression can name. One that the statement defines precedes an old one of its name. */
-    private List<Column> listOperands() {
+    static List<Column> listOperands(Table table, List<AlterAction> actions) {
         List<Column> columns = new ArrayList<>();
         for (AlterAction action : actions) {
             if (action instanceof AlterAction.AddColumn add) {
-                columns.add(createColumn(add.column()));
+                columns.add(createColumn(table, add.column()));
             } else if (action instanceof AlterAction.ChangeColumn change) {
-                columns.add(createColumn(change.column()));
+                columns.add(createColumn(table, change.column()));
             } else if (action instanceof AlterAction.RenameColumn(String oldName, String newName)
                     && table.findColumnPosition(oldName) >= 0) {
                 columns.add(table.getColumns()
@@ -175,8 +175,8 @@ public final class ReplicatedValues {
     }
 
     private void checkExpression(ColumnDefinition column, StoredExpression expression) {
-        SqlType from =
-                TableExpressions.bindText(expression.text(), listOperands()).type();
+        SqlType from = TableExpressions.bindText(expression.text(), listOperands(table, actions))
+                .type();
         SqlType to = resolveType(column);
         Predicate<Object> equalValues = EqualConversions.findEqualValues(from, to);
         // The fractional digits and the ZEROFILL padding in the text of a computed number differ.
@@ -215,11 +215,15 @@ public final class ReplicatedValues {
     }
 
     public SqlType resolveType(ColumnDefinition column) {
+        return resolveType(table, column);
+    }
+
+    private static SqlType resolveType(Table table, ColumnDefinition column) {
         return DataTypes.resolve(column.type(), table.getDefinition().collation(), column.name());
     }
 
-    private Column createColumn(ColumnDefinition column) {
-        SqlType type = resolveType(column);
+    private static Column createColumn(Table table, ColumnDefinition column) {
+        SqlType type = resolveType(table, column);
         return Column.ofComputedValue(column.name(), type, true).withType(type, true);
     }
 }

@@ -1,0 +1,172 @@
+package io.blipdb.sql.binder.table;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.type.SqlType;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The operand types for which a function or operator gives the same results in MariaDB. Implicit conversions differ in
+ * many ways, so an unlisted signature is not trusted. A signature has one {@link #getTypeCode type code} per operand.
+ */
+final class CommonSignatures {
+    private static final String INTEGER = "[iukn]";
+    private static final String EXACT = "[iukdDn]";
+    private static final String NUMBER = "[iukdDfn]";
+    private static final String TEXT = "[sSlLzen]";
+    private static final String DATE = "[tmn]";
+
+    /** The values that both servers convert to the same text. */
+    private static final String PRINTABLE = "[sSlLzeniukdtm]";
+
+    /** Text needs the collation of a column, because the connection's differs. */
+    private static final String COMPARABLE = NUMBER + "+|(?=.*[se])" + TEXT + "+|(?=.*[tm])[tmLn]+|[bn]+";
+
+    /** The alternative results of a conditional, which are converted to one type. */
+    private static final String UNIFORM = NUMBER + "+|" + TEXT + "+|" + DATE + "+|[bn]+";
+
+    private static final Pattern ISO_DATE = Pattern.compile("[12]\\d{3}-\\d\\d-\\d\\d( \\d\\d:\\d\\d:\\d\\d)?");
+    private static final Pattern COMPARED_OPERANDS = Pattern.compile(COMPARABLE);
+    private static final Pattern CONDITIONS = Pattern.compile(NUMBER + "+");
+    private static final Pattern RESULTS = Pattern.compile(UNIFORM);
+    private static final ImmutableMap<String, Pattern> SIGNATURES_BY_NAME = createSignatures();
+
+    private final List<Column> columns;
+
+    CommonSignatures(List<Column> columns) {
+        this.columns = columns;
+    }
+
+    /** Judges {@code node} itself, and not how its operands are computed. */
+    boolean isCommon(ExpressionNode node) {
+        if (node instanceof ExpressionNode.Case(var operand, var branches, var otherwise)) {
+            Stream<ExpressionNode> tests =
+                    Stream.concat(Stream.ofNullable(operand), branches.stream().map(ExpressionNode.When::condition));
+            Stream<ExpressionNode> results =
+                    Stream.concat(branches.stream().map(ExpressionNode.When::result), Stream.ofNullable(otherwise));
+            return matchesOperands(operand == null ? CONDITIONS : COMPARED_OPERANDS, tests)
+                    && matchesOperands(RESULTS, results);
+        }
+        Pattern signatures = SIGNATURES_BY_NAME.get(getOperationName(node));
+        return signatures != null && matchesOperands(signatures, ExpressionNodes.getChildren(node).stream());
+    }
+
+    /** Returns the lower-case name of the function or operator of {@code node}. */
+    static String getOperationName(ExpressionNode node) {
+        return Ascii.toLowerCase(
+                switch (node) {
+                    case ExpressionNode.Literal _,
+                            ExpressionNode.IntroducedLiteral _,
+                            ExpressionNode.ColumnReference _ -> "value";
+                    case ExpressionNode.FunctionCall call -> call.name();
+                    case ExpressionNode.Unary unary -> unary.operator().name();
+                    case ExpressionNode.Arithmetic arithmetic ->
+                        arithmetic.operator().name();
+                    case ExpressionNode.Logical logical -> logical.operator().name();
+                    case ExpressionNode.Comparison _, ExpressionNode.Between _, ExpressionNode.InList _ -> "comparison";
+                    case ExpressionNode.IsNull _ -> "isnull";
+                    case ExpressionNode.IsBoolean _ -> "is";
+                    case ExpressionNode.Like _ -> "like";
+                    case ExpressionNode.Case _ -> "case";
+                    case ExpressionNode.Cast cast -> "cast_as_" + cast.type().name();
+                    case ExpressionNode.Collate _ -> "collate";
+                    case ExpressionNode.DateArithmetic _ -> "date_add";
+                    case ExpressionNode.Extract _ -> "extract";
+                    case ExpressionNode.TimestampDifference _ -> "timestampdiff";
+                    default -> "an expression";
+                });
+    }
+
+    private static ImmutableMap<String, Pattern> createSignatures() {
+        var signatures = ImmutableMap.<String, Pattern>builder();
+        addSignatures(signatures, "value isnull", ".?");
+        addSignatures(signatures, "comparison nullif", COMPARABLE);
+        addSignatures(signatures, "least greatest", NUMBER + "+|" + DATE + "+");
+        addSignatures(signatures, "like strcmp", "(?=.*[se])" + TEXT + "+");
+        addSignatures(signatures, "if", NUMBER + "(" + UNIFORM + ")");
+        addSignatures(signatures, "ifnull coalesce", UNIFORM);
+        addSignatures(signatures, "and or xor not is negate add subtract multiply divide abs sign", NUMBER + "+");
+        addSignatures(signatures, "floor ceil ceiling cast_as_decimal cast_as_double", NUMBER);
+        addSignatures(signatures, "integer_divide modulo mod", EXACT + "+");
+        addSignatures(signatures, "round truncate", NUMBER + "k?");
+        addSignatures(
+                signatures, "bitwise_and bitwise_or bitwise_xor bitwise_not shift_left shift_right", INTEGER + "+");
+        addSignatures(signatures, "cast_as_bigint", EXACT);
+        addSignatures(signatures, "concat concat_ws", PRINTABLE + "+|[bn]+");
+        addSignatures(signatures, "cast_as_char char_length character_length reverse", PRINTABLE);
+        addSignatures(signatures, "cast_as_binary length octet_length ascii md5 sha sha1 crc32", PRINTABLE + "|b");
+        addSignatures(signatures, "sha2", "(" + PRINTABLE + "|b)k");
+        addSignatures(signatures, "hex", INTEGER + "|[sSlb]");
+        addSignatures(signatures, "unhex collate lower lcase upper ucase", TEXT);
+        addSignatures(signatures, "trim ltrim rtrim", TEXT + "l?");
+        addSignatures(signatures, "left right substr substring mid", "(" + PRINTABLE + "|b)" + INTEGER + "+");
+        addSignatures(signatures, "substring_index", TEXT + "l[ik]");
+        addSignatures(signatures, "replace", TEXT + "l[lz]");
+        addSignatures(signatures, "lpad rpad", PRINTABLE + "kl");
+        addSignatures(
+                signatures,
+                "date time year quarter month day dayofmonth dayofweek dayofyear weekday hour minute second datediff"
+                        + " last_day extract timestampdiff cast_as_date",
+                DATE + "+");
+        addSignatures(signatures, "date_add", DATE + INTEGER);
+        addSignatures(signatures, "curdate current_date now current_timestamp", "k?");
+        return signatures.buildOrThrow();
+    }
+
+    private static void addSignatures(ImmutableMap.Builder<String, Pattern> signatures, String names, String pattern) {
+        Splitter.on(' ').split(names).forEach(name -> signatures.put(name, Pattern.compile(pattern)));
+    }
+
+    private boolean matchesOperands(Pattern signatures, Stream<ExpressionNode> operands) {
+        return signatures
+                .matcher(operands.map(this::getTypeCode).collect(joining()))
+                .matches();
+    }
+
+    /**
+     * Returns i or u for a signed or unsigned integer, d for a stored or literal DECIMAL and D for a computed one, f for a floating-point number,
+     * s for text in a column's collation and S for other computed text, e for an ENUM, b for bytes, t for a DATE, m for a
+     * date with a time, and ? for other types. Literals are n (NULL), k (integer), z (empty), L (date) or l (other text).
+     */
+    private String getTypeCode(ExpressionNode node) {
+        Expression operand = TableExpressions.bindNode(node, columns);
+        SqlType type = operand.type();
+        Object literal = node instanceof ExpressionNode.Literal constant ? constant.value() : null;
+        boolean isComputed = literal == null && !(node instanceof ExpressionNode.ColumnReference);
+        if (getOperationName(node).equals("year")) {
+            return "i";
+        }
+        if (type.zerofillWidth() != null || type.collation().belongsToType()) {
+            return "?";
+        }
+        return switch (type.kind()) {
+            case NULL -> "n";
+            case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> literal != null ? "k" : type.unsigned() ? "u" : "i";
+            case DECIMAL -> isComputed ? "D" : "d";
+            case FLOAT, DOUBLE -> "f";
+            case CHAR, VARCHAR, TEXT -> {
+                if (literal instanceof String text) {
+                    yield text.isEmpty() ? "z" : ISO_DATE.matcher(text).matches() ? "L" : "l";
+                }
+                boolean hasColumnCollation = operand.coercibility() == Coercibility.IMPLICIT
+                        && !ExpressionNodes.containsMatch(node, ExpressionNode.Cast.class::isInstance);
+                yield hasColumnCollation ? "s" : "S";
+            }
+            case ENUM -> "e";
+            case BINARY, VARBINARY, BLOB -> "b";
+            case DATE -> "t";
+            case DATETIME, TIMESTAMP -> "m";
+            default -> "?";
+        };
+    }
+}
