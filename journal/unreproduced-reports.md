@@ -52,6 +52,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - One cancellation by Connector/J failed with "Communications link failure" during faults.
 - A re-executed `SUM(IF(c, ?, datetime)) OVER ()` differed from MySQL.
 - `BlipTest` with nine nodes had a commit gap of 7 s on b81690cb, at a load average of about 150 on 32 cores. The nodes' logs show stalls of 10 s beyond the injected blip, so CPU starvation is the likely cause.
+- A new routed session was twice in no node's process list just after its login. It may have moved between the queries. In 424 logins during short pauses of the nodes, `KILL QUERY` found every session, and the lists all 212 that were checked.
 
 ## Only read in the code, and not tried
 

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ public final class StatementInputs {
     public static final StatementInputs UNRECORDED = new StatementInputs(List.of(), 0);
 
     private static final int INPUT_OVERHEAD_BYTES = 64;
+
+    /** It has a kind that every release can decode. */
+    private static final Source ROW_ID_SOURCE = new Source(Kind.RANDOM_BYTES, 1, 0);
 
     /** The ordinals are part of an exported record. */
     public enum Kind {
@@ -65,6 +69,7 @@ public final class StatementInputs {
     private long sizeBytes;
     private @Nullable SplittableRandom random;
     private @Nullable LockedRows lockedRows;
+    private byte @Nullable [] lastRowId;
 
     /** Stops recording once {@link #getSizeBytes} exceeds {@code maxSizeBytes}. */
     public StatementInputs(List<Input> originalInputs, long maxSizeBytes) {
@@ -103,6 +108,18 @@ public final class StatementInputs {
             }
         }
         return value;
+    }
+
+    public boolean isRecorded() {
+        return maxSizeBytes > 0;
+    }
+
+    /** Returns the next key for a table without a primary key. Only the start of the series is recorded. */
+    public byte[] nextRowId(Supplier<byte[]> startGenerator, UnaryOperator<byte[]> successorFunction) {
+        checkState(isRecorded(), "UNRECORDED is shared between threads, and cannot hold a series of row ids");
+        lastRowId = successorFunction.apply(
+                lastRowId == null ? getValue(ROW_ID_SOURCE, byte[].class, startGenerator) : lastRowId);
+        return lastRowId;
     }
 
     /** Returns the next value of RAND(). Only the seed is recorded. */

@@ -43,7 +43,6 @@ class RoutedLockKnownIssuesTest {
     @CsvSource(delimiter = '|', textBlock = """
             SELECT id FROM shop.job | INSERT INTO shop.job VALUES (1)
             SELECT id FROM shop.job | LOCK TABLES shop.job WRITE
-            INSERT INTO shop.job VALUES (1); SELECT id FROM shop.job FOR UPDATE SKIP LOCKED | DO 1
             """)
     @ExpectedFailure(issue = "blip_fails_routed_writer", message = "the error of COMMIT.*but was: 1213")
     void holderOfARowLockCommitsAfterABlip(String holderRequest, String otherRequest) {

@@ -517,6 +517,19 @@ class SessionMoveFaultTest {
     }
 
     @Test
+    void moveKeepsTheIdsOfRowsWithoutAPrimaryKey() {
+        router.executeRequest(client, "CREATE TABLE outbox (id INT)");
+        int nodeId = findClientNodeId();
+        router.executeRequest(
+                client,
+                "BEGIN; INSERT INTO outbox VALUES (1), (2); INSERT INTO outbox VALUES (3); SELECT id FROM outbox FOR UPDATE SKIP LOCKED");
+        router.pauseNode(nodeId, BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, "INSERT INTO outbox VALUES (4); COMMIT; SELECT id FROM outbox"))
+                .containsExactly("1", "2", "3", "4");
+    }
+
+    @Test
     void greetedLoginMovesToAFullNode() {
         Supplier<List<Integer>> connectionCounts =
                 () -> IntStream.range(0, cluster.getNodes().getNodes().size())

@@ -9,6 +9,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
@@ -73,7 +74,10 @@ public final class ColumnWriter {
             context.getStatement().reportInvalidData(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
         }
         if (column.isRowId()) {
-            return HiddenRowId.generate();
+            StatementInputs inputs = context.getStatement().getInputs();
+            return inputs.isRecorded()
+                    ? inputs.nextRowId(HiddenRowId::generateSeriesStart, HiddenRowId::createSuccessor)
+                    : HiddenRowId.generate();
         }
         // Only a new row has its NULL replaced by a generated value.
         return context.isInserting() ? constantDefault : replacePendingId(constantDefault);
