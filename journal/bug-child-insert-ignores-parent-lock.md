@@ -1,13 +1,16 @@
-# The insert of a child ignores the lock of its parent (open)
+# The insert of a child ignores a lock on its parent (narrowed)
 
 **Found by** an independent test of the core.
 
-**Symptom.** A transaction locks an event with `FOR UPDATE` and counts no bookings. Another session's booking of that event commits at once, where MySQL 8.4 waits. At `READ COMMITTED` the holder's
-`DELETE` of the event then removes the booking by its cascade. At `REPEATABLE READ` an `UPDATE` that relies on the count commits. At `SERIALIZABLE` the holder gets 1213.
-`FOR UPDATE NOWAIT` of a parent also ignores the open insert of a child.
+**Symptom.** A transaction locked an event, counted no bookings and deleted it. At `READ COMMITTED` the cascade deleted a booking that was confirmed in between. On MySQL 8.4 the insert waits.
 
-**Cause.** A foreign key check is a certified reference to the parent's key columns. It neither waits for a lock of the parent nor conflicts with one.
+**Cause.** A foreign key check was only a certified reference.
 
-**Open.** No fix was tried. A shared lock [was rejected](bug-write-omits-parent-and-index-locks.md) because of hot counters; a reference that only waits for `FOR UPDATE` may avoid that cost.
+**Fix.** From cluster version 4, a statement waits once for the exclusive locks on its new parents, and executes again.
 
-**Test.** `MissingLockKnownIssuesTest.insertOfAChildWaitsForTheLockOfItsParent`, expected to fail.
+**Remains.** It keeps no lock, so a lock that its node learns of after the check does not exclude it. A shared lock would [exclude the parent's increments](bug-write-omits-parent-and-index-locks.md).
+Rejecting the child's commit would deadlock it with a `DELETE` of the parent, which waits for it. Neither was built. It needs a lock mode that only `FOR UPDATE` and `DELETE` wait for.
+
+**Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent`. `LockKnownIssuesTest` shows the rest.
+
+**Cost.** As in MySQL, the insert also waits for an open `UPDATE` of its parent, unless that is a guarded delta. Speed was not measured.

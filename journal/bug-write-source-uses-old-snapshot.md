@@ -1,12 +1,13 @@
-# A write reads its other tables at the old snapshot (open)
+# A write at REPEATABLE READ read its other tables at the old snapshot
 
 **Found by** an independent test of the core.
 
-**Symptom.** At `REPEATABLE READ`, another session books a seat after a transaction's first read. Its `INSERT ... SELECT ... WHERE NOT EXISTS` books the seat again, where MySQL 8.4 inserts nothing.
-`UPDATE` with a join or subquery stores outdated values, and `DELETE ... WHERE id NOT IN (SELECT ...)` deletes a row that MySQL keeps.
+**Symptom.** `INSERT ... WHERE NOT EXISTS (...)` booked a seat again that was booked since the transaction's snapshot. Joins and subqueries stored outdated values.
 
-**Cause.** The tables that a write does not change get plain reads, which this level does not certify. InnoDB reads their latest rows with shared locks.
+**Cause.** These were plain reads, which this level does not certify. InnoDB locks them.
 
-**Open.** No fix was tried.
+**Fix.** They are certified, and the statement's confirmation restarts it if one has changed.
 
-**Test.** `MissingLockKnownIssuesTest.subqueryOfAnInsertSeesACommitAfterTheSnapshot`, expected to fail.
+**Test.** `WriteSourceTest.writeAtRepeatableReadSeesTheLatestCommit`.
+
+**Cost.** They take no lock, so a writer of those rows does not wait. As at `SERIALIZABLE`, the reader gets 1213 if one of its results then differs.

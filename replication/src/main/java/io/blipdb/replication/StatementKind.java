@@ -16,6 +16,8 @@ public enum StatementKind {
     WRITE,
     /** Like WRITE, for an insert whose unique keys are all generated, so that they claim nothing. */
     APPEND,
+    /** A write with a locking clause. It locks like QUERY. */
+    LOCKING_WRITE,
     /** The only statement of its transaction. The locks of its reads are explicit if it writes and reads many rows. */
     AUTOCOMMIT,
     /** Like AUTOCOMMIT, for a batch that yields to other transactions however many rows it reads. */

@@ -690,7 +690,21 @@ public final class ReplicatedTransaction implements Transaction {
         if (mode == LockMode.PLAIN && (certifiesReads || speculative)) {
             return AccessKind.READ;
         }
+        if (mode == LockMode.PLAIN && isWriteAtRepeatableRead()) {
+            getData().getLocks().claimCurrentPlainReads();
+            return AccessKind.READ;
+        }
         return ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
+    }
+
+    /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */
+    private boolean isWriteAtRepeatableRead() {
+        return isolationLevel == IsolationLevel.REPEATABLE_READ
+                && switch (settings.getStatementKind()) {
+                    case WRITE, APPEND, LOCKING_WRITE -> true;
+                    case AUTOCOMMIT -> !singleQuery;
+                    case QUERY, CONTENDED_QUERY, BACKGROUND -> false;
+                };
     }
 
     private static CompletableFuture<@Nullable Void> createNotPrimaryFuture() {

@@ -44,6 +44,12 @@ final class StatementClaims {
     /** The catalog records that define the keys of the other claims. Alone they need no confirmation. */
     final List<Access> definitionReads = new ArrayList<>();
 
+    /** The wait-only locks of the foreign key parents to which no earlier statement has referred. */
+    final List<Access> parentKeys = new ArrayList<>();
+
+    /** Whether the statement's certified plain reads count as {@link #currentReads}. */
+    boolean hasCurrentPlainReads;
+
     /** The rows that the statement has scanned or locked for a read. */
     long rowCount;
 
@@ -135,7 +141,8 @@ final class StatementClaims {
                 && gapReads.isEmpty()
                 && immediateGapReads.isEmpty()
                 && immediateLocks.isEmpty()
-                && currentReads.isEmpty();
+                && currentReads.isEmpty()
+                && !hasCurrentPlainReads;
     }
 
     /** Records that the reads have locks that exclude across nodes, so that no later statement claims them. */
@@ -163,6 +170,8 @@ final class StatementClaims {
             currentReads.clear();
         }
         definitionReads.clear();
+        parentKeys.clear();
+        hasCurrentPlainReads = false;
         rowCount = 0;
         skipsLockedRows = false;
         request = null;

@@ -315,6 +315,9 @@ final class TransactionData implements TransactionLocks.Statement {
         getTable().addAccess(entry, kind, columnMask | ColumnMask.EXISTENCE);
         if (kind == AccessKind.REFERENCE) {
             locks.claimCurrentRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
+            if (entry.end == null && getTable().getAccesses().size() > accessCount) {
+                locks.claimParent(entry.key);
+            }
         }
         if (getTable().getAccesses().size() > accessCount && ReadCompactor.isPlainRead(kind, entry.key)) {
             readCompactor.recordRead(getTable());

@@ -104,6 +104,7 @@ final class TransactionLocks {
 
     private int staleExecutionCount;
     private int insertWaitCount;
+    private boolean hasAwaitedParents;
     private long statementStartSeqno;
 
     TransactionLocks(
@@ -133,6 +134,7 @@ final class TransactionLocks {
         followsLogRound = false;
         staleExecutionCount = 0;
         insertWaitCount = 0;
+        hasAwaitedParents = false;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
 
@@ -170,6 +172,21 @@ final class TransactionLocks {
                 && (restartAllowed || streamsEarlierSnapshot)
                 && staleExecutionCount < MAX_STALE_EXECUTION_COUNT) {
             claims.addCurrentRead(access);
+        }
+    }
+
+    /** Like {@link #claimCurrentRead} for all certified plain reads. After its restarts the statement locks them. */
+    void claimCurrentPlainReads() {
+        claims.hasCurrentPlainReads |= excludesReaders() && restartAllowed;
+    }
+
+    /** Claims a wait for the exclusive lock on the parent {@code key}. A replay ignores a lock that followed its check. */
+    void claimParent(byte[] key) {
+        if (hasInsertLocks()
+                && !settings.ignoresOpenInserts()
+                && settings.getStatementKind() != StatementKind.BACKGROUND
+                && claims.parentKeys.size() < LockSets.MAX_LOCK_COUNT) {
+            claims.parentKeys.add(InsertLocks.createWaitOnlyLock(key));
         }
     }
 
@@ -280,7 +297,7 @@ final class TransactionLocks {
         var confirmation = new Confirmation(isExecuting);
         return hasOutdatedDefinition()
                 ? confirmation.restartOnLatestDefinitions()
-                : confirmation.awaitInserts(confirmation::awaitFormerLocks);
+                : confirmation.awaitParents(confirmation::awaitFormerLocks);
     }
 
     /** Returns whether the claims may be in keyspaces that later statements no longer lock or write. */
@@ -335,7 +352,7 @@ final class TransactionLocks {
     private boolean locksPlainReads() {
         return switch (settings.getStatementKind()) {
             case QUERY, CONTENDED_QUERY -> false;
-            case WRITE, APPEND -> claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
+            case WRITE, APPEND, LOCKING_WRITE -> claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             case AUTOCOMMIT ->
                 (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
                         && statement.hasWrites();
@@ -472,6 +489,29 @@ final class TransactionLocks {
 
         Confirmation(boolean isExecuting) {
             this.isExecuting = isExecuting;
+        }
+
+        /**
+         * Waits for the exclusive locks on the statement's parents, and then restarts it on the same snapshot. One wait covers
+         * all earlier locks, and further ones could starve it. Without such locks it continues with {@link #awaitInserts}.
+         */
+        CompletableFuture<@Nullable Void> awaitParents(TransactionSnapshot.Step nextStep) {
+            List<Access> locks = claims.parentKeys.isEmpty() || hasAwaitedParents || !restartAllowed
+                    ? List.of()
+                    : claims.parentKeys.stream().filter(this::hasExclusiveHolder).toList();
+            if (locks.isEmpty()) {
+                return awaitInserts(nextStep);
+            }
+            hasAwaitedParents = true;
+            return replaceLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
+                throw new RestartStatementException(ReplicatedTransaction.COMPLETED);
+            });
+        }
+
+        /** Only an exclusive lock conflicts with both {@code sharedLock} and an increment. */
+        private boolean hasExclusiveHolder(Access sharedLock) {
+            return manager.hasConflictingHolder(owner, sharedLock)
+                    && manager.hasConflictingHolder(owner, Access.ofKey(AccessKind.DELTA, sharedLock.key(), ColumnMask.ALL));
         }
 
         /**
@@ -655,10 +695,10 @@ final class TransactionLocks {
         /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */
         private CompletableFuture<@Nullable Void> awaitBarrier() {
             if (!snapshot.needsBarrier() && (hasBarrier || statement.hasOwnWrites())) {
-                return awaitInserts(this::validateClaims);
+                return awaitParents(this::validateClaims);
             }
             hasBarrier = true;
-            return continueAfter(snapshot.requestBarrier(), () -> awaitInserts(this::validateClaims));
+            return continueAfter(snapshot.requestBarrier(), () -> awaitParents(this::validateClaims));
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -672,7 +712,8 @@ final class TransactionLocks {
             List<Access> accesses = snapshot.isUnverified()
                     ? statement.getAccesses()
                     : concat(concat(reads, claims.writtenKeys), concat(claims.currentReads, claims.definitionReads));
-            CompletableFuture<Boolean> check = snapshot.checkCurrent(accesses);
+            boolean addsPlainReads = claims.hasCurrentPlainReads && restartAllowed && !snapshot.isUnverified();
+            CompletableFuture<Boolean> check = snapshot.checkCurrent(addsPlainReads ? concat(accesses, listPlainReads()) : accesses);
             if (check == TransactionSnapshot.CURRENT) {
                 return completeConfirmation();
             }

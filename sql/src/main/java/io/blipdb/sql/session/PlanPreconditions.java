@@ -67,7 +67,7 @@ final class PlanPreconditions {
      */
     private static void recordDescriptorReads(Plan plan, Transaction transaction) {
         for (byte[] key : plan.descriptorKeys()) {
-            if (plan.hasLockingRead()) {
+            if (plan.hasLockingRead() || plan.changesData()) {
                 transaction.requireUnchanged(key);
             } else {
                 transaction.recordPlainRead(key);

@@ -58,21 +58,4 @@ class DefinitionKnownIssuesTest {
             return connector.openSession().executeScript("SET lock_wait_timeout = 1; SELECT * FROM draft");
         });
     }
-
-    @Test
-    @ExpectedFailure(issue = "write_uses_replaced_view", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void writeThroughAReplacedViewReachesItsNewTable() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            session.executeScript("""
-                    CREATE TABLE old_sale (id INT);
-                    CREATE TABLE new_sale (id INT);
-                    CREATE VIEW sale AS SELECT id FROM old_sale;
-                    SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
-                    BEGIN;
-                    SELECT id FROM new_sale""");
-            connector.openSession().executeScript("CREATE OR REPLACE VIEW sale AS SELECT id FROM new_sale");
-            return session.executeScript("INSERT INTO sale VALUES (1); COMMIT; SELECT COUNT(*) FROM sale");
-        });
-    }
 }

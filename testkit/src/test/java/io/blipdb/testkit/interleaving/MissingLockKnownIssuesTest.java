@@ -33,32 +33,6 @@ class MissingLockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the error of INSERT.*but was: 0")
-    void insertOfAChildWaitsForTheLockOfItsParent() {
-        cluster.executeScript(
-                first,
-                "SET transaction_isolation = 'READ-COMMITTED'; BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
-
-        Response insert = cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
-
-        assertThat(insert.errorNumber()).as("the error of INSERT").isEqualTo(LOCK_WAIT_TIMEOUT);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "write_source_uses_old_snapshot", message = "the bookings of the seat.*\"2\"")
-    void subqueryOfAnInsertSeesACommitAfterTheSnapshot() {
-        cluster.executeScript(first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT id FROM event");
-        cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
-
-        cluster.executeScript(first, """
-                INSERT INTO booking SELECT 2, 1, 7 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM booking WHERE seat = 7);
-                COMMIT""");
-
-        Response bookings = cluster.executeStatement(second, "SELECT id FROM booking WHERE seat = 7");
-        assertThat(bookings.listKeys()).as("the bookings of the seat").containsExactly("1");
-    }
-
-    @Test
     @ExpectedFailure(issue = "index_scan_leaves_rejected_rows_unlocked", message = "the error of UPDATE.*but was: 0")
     void updateWaitsForARowThatALockingIndexScanHasRejected() {
         cluster.executeScript(first, "BEGIN; SELECT id FROM booking WHERE event_id = 2 AND seat = 7 FOR UPDATE");

@@ -100,8 +100,11 @@ public record Plan(
 
     /** Returns the kind that the statement has in a transaction of several statements. */
     public StatementKind getStatementKind(boolean isContended) {
-        if (getKind() == ExecutableStatement.Kind.READ || hasLockingRead) {
+        if (getKind() == ExecutableStatement.Kind.READ) {
             return isContended && !hasLockingRead ? StatementKind.CONTENDED_QUERY : StatementKind.QUERY;
+        }
+        if (hasLockingRead) {
+            return StatementKind.LOCKING_WRITE;
         }
         return executable.generatesAllKeys() ? StatementKind.APPEND : StatementKind.WRITE;
     }
