@@ -7,6 +7,7 @@ MySQL 8.4 lets the first transaction finish.
 
 **Cause.** `TableLocks.commitLocksAfterRowLocks` locks only the current keyspace. An index records 16 former keyspaces, and release 0.2.0 neither writes nor reads them.
 
-**Open.** No fix was tried.
+**Fix.** `LOCK TABLES` and `DROP TABLE` lock the former keyspaces too. The 17th copy [waits for the keyspace that it omits](bug-new-key-ignores-row-locks.md).
+Nodes of release 0.2.0 cannot be changed, and are listed under that issue.
 
-**Test.** Two expected failures in `TableCopyLockTest`. The case of release 0.2.0 was shown on real processes only.
+**Test.** `lockTablesWaitsForRowLockAfterCopy`, `dropWaitsForRowLockAfterCopy` and `lockExcludesAfterSeventeenCopies` of `TableCopyLockTest`.

@@ -352,7 +352,8 @@ final class TransactionLocks {
     private boolean locksPlainReads() {
         return switch (settings.getStatementKind()) {
             case QUERY, CONTENDED_QUERY -> false;
-            case WRITE, APPEND, LOCKING_WRITE -> claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
+            case WRITE, APPEND, LOCKING_WRITE ->
+                claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             case AUTOCOMMIT ->
                 (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
                         && statement.hasWrites();
@@ -498,7 +499,9 @@ final class TransactionLocks {
         CompletableFuture<@Nullable Void> awaitParents(TransactionSnapshot.Step nextStep) {
             List<Access> locks = claims.parentKeys.isEmpty() || hasAwaitedParents || !restartAllowed
                     ? List.of()
-                    : claims.parentKeys.stream().filter(this::hasExclusiveHolder).toList();
+                    : claims.parentKeys.stream()
+                            .filter(this::hasExclusiveHolder)
+                            .toList();
             if (locks.isEmpty()) {
                 return awaitInserts(nextStep);
             }
@@ -511,7 +514,8 @@ final class TransactionLocks {
         /** Only an exclusive lock conflicts with both {@code sharedLock} and an increment. */
         private boolean hasExclusiveHolder(Access sharedLock) {
             return manager.hasConflictingHolder(owner, sharedLock)
-                    && manager.hasConflictingHolder(owner, Access.ofKey(AccessKind.DELTA, sharedLock.key(), ColumnMask.ALL));
+                    && manager.hasConflictingHolder(
+                            owner, Access.ofKey(AccessKind.DELTA, sharedLock.key(), ColumnMask.ALL));
         }
 
         /**
@@ -713,7 +717,8 @@ final class TransactionLocks {
                     ? statement.getAccesses()
                     : concat(concat(reads, claims.writtenKeys), concat(claims.currentReads, claims.definitionReads));
             boolean addsPlainReads = claims.hasCurrentPlainReads && restartAllowed && !snapshot.isUnverified();
-            CompletableFuture<Boolean> check = snapshot.checkCurrent(addsPlainReads ? concat(accesses, listPlainReads()) : accesses);
+            CompletableFuture<Boolean> check =
+                    snapshot.checkCurrent(addsPlainReads ? concat(accesses, listPlainReads()) : accesses);
             if (check == TransactionSnapshot.CURRENT) {
                 return completeConfirmation();
             }

@@ -53,12 +53,16 @@ public record Index(
 
     /** Returns this index as the replacement of {@code predecessor}, whose locks continue to exclude. */
     public Index withPredecessor(Index predecessor) {
-        List<Integer> formerIds = Stream.concat(
-                        Stream.of(predecessor.keyspaceId), predecessor.formerKeyspaceIds.stream())
+        List<Integer> formerIds = predecessor.listLockKeyspaceIds().stream()
                 .filter(id -> id != keyspaceId)
                 .limit(MAX_FORMER_KEYSPACE_COUNT)
                 .toList();
         return new Index(name, keyspaceId, unique, parts, visible, implicit, comment, formerIds);
+    }
+
+    /** Returns the keyspaces in which transactions may hold locks on its keys. */
+    public List<Integer> listLockKeyspaceIds() {
+        return Stream.concat(Stream.of(keyspaceId), formerKeyspaceIds.stream()).toList();
     }
 
     public List<Integer> getColumnPositions() {

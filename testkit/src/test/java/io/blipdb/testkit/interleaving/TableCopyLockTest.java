@@ -113,13 +113,12 @@ class TableCopyLockTest {
         assertWaiterError("SELECT id FROM t WHERE id > 8 FOR UPDATE", 1205);
     }
 
-    @Test
-    @ExpectedFailure(issue = "new_key_ignores_row_locks", message = "the error of the waiter")
-    void lockExcludesAfterConversionOfPrimaryKey() {
+    @ParameterizedTest
+    @CsvSource({"MODIFY id VARCHAR(10)", "'DROP PRIMARY KEY, ADD PRIMARY KEY (code)'"})
+    void changeOfPrimaryKeyWaitsForRowLock(String action) {
         cluster.executeStatement(holder, LOCKING_READ);
-        alterTable("MODIFY id VARCHAR(10)");
 
-        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
+        assertWaitsForHolder("ALTER TABLE d.t " + action);
     }
 
     @Test
@@ -141,7 +140,6 @@ class TableCopyLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "locks_before_copy_are_ignored", message = "the error of the waiter.*but was: 0")
     void lockTablesWaitsForRowLockAfterCopy() {
         cluster.executeStatement(holder, "UPDATE t SET paid = 1 WHERE id = 7");
         alterTable(COPY_ACTION);
@@ -151,14 +149,21 @@ class TableCopyLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "locks_before_copy_are_ignored", message = "the error of the waiter.*but was: 0")
     void lockExcludesAfterSeventeenCopies() {
         cluster.executeStatement(holder, LOCKING_READ);
-        for (int scale = 1; scale <= 17; scale++) {
+        for (int scale = 1; scale <= 16; scale++) {
             alterTable("MODIFY price DECIMAL(30, %d)".formatted(scale));
         }
 
-        assertWaiterError(LOCKING_READ, 1205);
+        assertWaitsForHolder("ALTER TABLE d.t " + COPY_ACTION);
+    }
+
+    @Test
+    void dropWaitsForRowLockAfterCopy() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        alterTable(COPY_ACTION);
+
+        assertWaitsForHolder("DROP TABLE d.t");
     }
 
     @Test
@@ -186,6 +191,22 @@ class TableCopyLockTest {
         assertWaiterError("SELECT id INTO @id FROM t WHERE id = 7 FOR UPDATE " + waitOption, expectedError);
         assertThat(cluster.executeStatement(waiter, "SELECT @id IS NULL").listKeys())
                 .containsExactly("1");
+    }
+
+    private void assertWaitsForHolder(String ddl) {
+        SimulatedConnection observer = cluster.openConnection(2);
+        CompletableFuture<Response> response = cluster.openConnection(2).submitStatement(ddl);
+        cluster.waitUntil(() -> response.isDone()
+                || !cluster.executeStatement(observer, "SELECT 1 FROM performance_schema.data_lock_waits")
+                        .listKeys()
+                        .isEmpty());
+        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
+        assertThat(response).isNotDone();
+
+        cluster.executeStatement(waiter, "ROLLBACK");
+        cluster.executeScript(holder, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
+
+        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
     }
 
     private void alterTable(String action) {

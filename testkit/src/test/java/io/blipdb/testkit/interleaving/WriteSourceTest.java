@@ -47,12 +47,18 @@ class WriteSourceTest {
         cluster.executeScript(writer, "BEGIN; SELECT COUNT(*) FROM booking");
         cluster.executeStatement(other, "UPDATE event SET price = 20");
 
-        assertThat(cluster.executeScript(writer, write + "; COMMIT; SELECT SUM(price) FROM archive").listKeys())
+        assertThat(cluster.executeScript(writer, write + "; COMMIT; SELECT SUM(price) FROM archive")
+                        .listKeys())
                 .containsExactly(expectedSum);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, DELETE FROM event, 1452", "1, DELETE FROM event, 1452", "0, UPDATE event SET price = 0, 0", "1, DO 1, 0"})
+    @CsvSource({
+        "0, DELETE FROM event, 1452",
+        "1, DELETE FROM event, 1452",
+        "0, UPDATE event SET price = 0, 0",
+        "1, DO 1, 0"
+    })
     void insertWaitsForTheLockOfItsParent(int autocommit, String holderSql, int expectedError) {
         cluster.executeScript(other, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
         cluster.executeScript(writer, "SELECT id FROM archive; SET autocommit = " + autocommit);
@@ -72,7 +78,8 @@ class WriteSourceTest {
         cluster.executeStatement(other, "COMMIT");
 
         assertThat(cluster.awaitResult(insert).errorNumber()).isZero();
-        assertThat(cluster.executeStatement(writer, "SELECT price FROM event").listKeys()).containsExactly("10");
+        assertThat(cluster.executeStatement(writer, "SELECT price FROM event").listKeys())
+                .containsExactly("10");
     }
 
     @Test
@@ -92,7 +99,8 @@ class WriteSourceTest {
         cluster.executeScript(writer, "CREATE VIEW sale AS SELECT id FROM event; BEGIN; SELECT id FROM archive");
         cluster.executeStatement(other, "CREATE OR REPLACE VIEW sale AS SELECT id FROM archive");
 
-        assertThat(cluster.executeScript(writer, write + "; COMMIT; SELECT COUNT(*) FROM archive").listKeys())
+        assertThat(cluster.executeScript(writer, write + "; COMMIT; SELECT COUNT(*) FROM archive")
+                        .listKeys())
                 .containsExactly(expectedCount);
     }
 

@@ -313,9 +313,10 @@ public final class TableLocks {
             guard.setLockWaitTimeout(ROW_LOCK_TIMEOUT);
             BlockingTransactions.executeStatement(guard, _ -> {
                 for (TableUse use : uses) {
-                    guard.lockKeyspace(
-                            catalog.getTable(use.table()).getPrimaryIndex().keyspaceId(),
-                            use.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
+                    for (int keyspaceId :
+                            catalog.getTable(use.table()).getPrimaryIndex().listLockKeyspaceIds()) {
+                        guard.lockKeyspace(keyspaceId, use.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
+                    }
                 }
                 return true;
             });
