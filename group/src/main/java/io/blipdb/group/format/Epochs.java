@@ -7,14 +7,24 @@ import io.blipdb.group.Member;
  * candidates therefore never share an epoch: the higher one wins and votes cannot split.
  */
 public final class Epochs {
+    /** The bits above the election number hold the sum of the {@link #addRandomOffset} offsets. */
+    private static final long NUMBER_LIMIT = 1L << 24;
+
+    private static final long MAX_OFFSET = 1L << 14;
+
     private Epochs() {}
 
+    /** Returns a higher epoch with the number and owner of {@code epoch}, chosen by the non-negative {@code randomId}. */
+    public static long addRandomOffset(long epoch, long randomId) {
+        return Math.addExact(epoch, (1 + randomId % MAX_OFFSET) * NUMBER_LIMIT * Member.ID_LIMIT);
+    }
+
     public static long createNext(long highestEpoch, int ownerId) {
-        return (getNumber(highestEpoch) + 1) * Member.ID_LIMIT + ownerId;
+        return (highestEpoch / Member.ID_LIMIT + 1) * Member.ID_LIMIT + ownerId;
     }
 
     public static long getNumber(long epoch) {
-        return epoch / Member.ID_LIMIT;
+        return epoch / Member.ID_LIMIT % NUMBER_LIMIT;
     }
 
     public static int getOwnerId(long epoch) {

@@ -46,7 +46,7 @@ public final class FrameDecoder {
                         Status.readFrom(source),
                         readEcho(source),
                         source.hasRemaining()
-                                ? new Message.RollbackReport(source.getLong(), LogPosition.readFrom(source))
+                                ? new Message.RollbackReport(source.getLong(), LogPosition.readFrom(source), source.getLong())
                                 : Message.RollbackReport.NONE);
             case ACKNOWLEDGEMENT -> new Message.Acknowledgement(LogPosition.readFrom(source));
             case SUBMISSION -> readSubmission(source);

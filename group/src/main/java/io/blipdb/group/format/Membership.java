@@ -87,6 +87,17 @@ public record Membership(
         return false;
     }
 
+    /** Returns the members with a vote in any voter set, one bit per id. */
+    public long getVoterMask() {
+        long mask = 0;
+        for (VoterSet set : voterSets) {
+            for (Voter voter : set.voters()) {
+                mask |= 1L << voter.memberId();
+            }
+        }
+        return mask;
+    }
+
     public boolean isConfigured(int memberId) {
         for (Member member : members) {
             if (member.id() == memberId) {

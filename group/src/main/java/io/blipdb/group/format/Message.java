@@ -27,11 +27,13 @@ public sealed interface Message {
      *
      * @param generation the sender's {@link Metadata#generation}
      * @param contradiction {@link RollbackEvidence#findContradiction} for the receiver's commit position
+     * @param voterMask the sender's {@link Membership#getVoterMask}, or 0 below cluster version 4 and if the
+     *     receiver's log gives the sender a vote
      */
-    record RollbackReport(long generation, LogPosition contradiction) {
-        public static final RollbackReport NONE = new RollbackReport(Metadata.FIRST_GENERATION, LogPosition.ZERO);
+    record RollbackReport(long generation, LogPosition contradiction, long voterMask) {
+        public static final RollbackReport NONE = new RollbackReport(Metadata.FIRST_GENERATION, LogPosition.ZERO, 0);
 
-        static final int SIZE_BYTES = Long.BYTES + LogPosition.SIZE_BYTES;
+        static final int SIZE_BYTES = 2 * Long.BYTES + LogPosition.SIZE_BYTES;
     }
 
     /**

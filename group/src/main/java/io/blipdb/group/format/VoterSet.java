@@ -47,9 +47,14 @@ public record VoterSet(List<Voter> voters) {
         List<Voter> rolledBackVoters = voters.stream()
                 .filter(condition.and(isConfirmed.negate()))
                 .sorted(Comparator.comparingInt(Voter::weight).reversed())
-                .limit(Math.max(1, (voters.size() - 1) / 2))
+                .limit(getToleratedRollbackCount())
                 .toList();
         return isQuorum(condition.negate().or(rolledBackVoters::contains));
+    }
+
+    /** Returns how many unconfirmed voters a quorum assumes to be rolled back. */
+    public int getToleratedRollbackCount() {
+        return Math.max(1, (voters.size() - 1) / 2);
     }
 
     /** Returns the highest value that a quorum has reached. */

@@ -4,7 +4,6 @@ import io.blipdb.group.DivergenceException;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
-import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Voter;
@@ -90,47 +89,15 @@ public final class RollbackGuard {
                 : (count == remotes.size() || absentPeerTimer.hasHeld(connected, contactNanos));
         if (isComplete) {
             replica.changeRole(Role.FOLLOWER);
+            if (!replica.isConfirmed() && context.peers().mayPredateFileMembers(Peer::isHeard)) {
+                // A sequencer that missed the growth would otherwise continue its epoch without an election.
+                replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), context.config().localId()));
+            }
         }
-    }
-
-    public void onStatus(Peer sender) {
-        checkSoleVoter(sender);
-        checkLaterMember(sender);
-    }
-
-    /**
-     * If the log has never had {@code sender} and their commits conflict, this member resumed from before the cluster
-     * grew. It sends no heartbeats to such a peer, so no {@link Message.RollbackReport} would tell it.
-     */
-    private void checkLaterMember(Peer sender) {
-        Membership membership = replica.getMembership();
-        LogPosition committed = sender.getStatus().committed();
-        if (!membership.isListed(sender.getId())
-                && !membership.isFormerMember(sender.getId())
-                && !membership.mayHaveUnrecordedRemovals()
-                && conflictsWithLocalCommits(committed)) {
-            throw new DivergenceException(("%s has committed seqno %d in another history: this member's disk was"
-                            + " rolled back to before the cluster grew, and it has committed other entries since")
-                    .formatted(context.peers().getName(sender.getId()), committed.seqno()));
-        }
-    }
-
-    /** Returns whether no log can contain both {@code position} and the local commit position. */
-    private boolean conflictsWithLocalCommits(LogPosition position) {
-        LogPosition committed = replica.getCommitted();
-        boolean isInCommittedLog =
-                position.seqno() >= replica.getLog().getFirstSeqno() && position.seqno() <= committed.seqno();
-        return (isInCommittedLog && !replica.containsPosition(position))
-                || committed.contradicts(position)
-                || position.contradicts(committed)
-                || !replica.getMembership()
-                        .evidence()
-                        .findContradiction(position)
-                        .equals(LogPosition.ZERO);
     }
 
     /** A sole voter takes part in every commit, so a commit that it lacks proves that it has resumed from an old disk. */
-    private void checkSoleVoter(Peer sender) {
+    public void onStatus(Peer sender) {
         LogPosition committed = sender.getStatus().committed();
         if (replica.getRole() == Role.SEQUENCER
                 && committed.seqno() >= replica.getLog().getFirstSeqno()

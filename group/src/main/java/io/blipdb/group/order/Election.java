@@ -29,6 +29,7 @@ public final class Election {
     private final ConditionTimer electionTimer;
     private boolean suspecting;
     private boolean coldStart = true;
+    private boolean hasEpochOffset;
     private LogPosition candidateLast = LogPosition.ZERO;
     private Membership candidateMembership;
     private long candidateProgressNanos;
@@ -55,6 +56,11 @@ public final class Election {
     }
 
     public void onPreVote(Peer sender, Message.PreVote request) {
+        // The sender's configuration file may lack the members for which this member would wait as a candidate.
+        if (peers.mayPredateFileMembers(peer -> peer.isLocal()
+                || (peer.isHeard() && !peer.getStatus().last().isAfter(sender.getStatus().last())))) {
+            return;
+        }
         long epoch = replica.getPromisedEpoch();
         if (monitor.evaluateSuspicion() || sender.getId() == Epochs.getOwnerId(epoch)) {
             context.messenger().sendMessage(sender.getId(), new Message.PreVoteGrant(request.nonce(), epoch));
@@ -95,8 +101,23 @@ public final class Election {
         if (!electionTimer.hasHeld(condition, delayNanos)) {
             preVote.cancel();
         } else if (preVote.collectGrants()) {
-            announceEpoch(preVote.createEpoch());
+            announceEpoch(createEpoch());
         }
+    }
+
+    /**
+     * Voters that were all rolled back would repeat an epoch of the lost history, and no position would then show the
+     * conflict. One random offset suffices for a process, because its later epochs include it.
+     */
+    private long createEpoch() {
+        long epoch = preVote.createEpoch();
+        boolean mayRepeatEpoch = replica.getClusterId() != Membership.NO_CLUSTER
+                && (coldStart || peers.mayHaveForgottenCommits(Peer::isHeard));
+        if (hasEpochOffset || !mayRepeatEpoch) {
+            return epoch;
+        }
+        hasEpochOffset = true;
+        return Epochs.addRandomOffset(epoch, context.generateId());
     }
 
     private void announceEpoch(long epoch) {

@@ -34,6 +34,10 @@ public final class Fitness {
         return (fitness & HEALTHY) != 0;
     }
 
+    public static boolean isVoting(int fitness) {
+        return (fitness & VOTING) != 0;
+    }
+
     static boolean isLeaving(int fitness) {
         return (fitness & STAYING) == 0;
     }

@@ -59,7 +59,8 @@ final class HeartbeatSender {
         }
         return new Message.RollbackReport(
                 replica.getGeneration(),
-                membership.evidence().findContradiction(receiver.getStatus().committed()));
+                membership.evidence().findContradiction(receiver.getStatus().committed()),
+ receiver.hasEchoedLocalVote() ? 0 : membership.getVoterMask());
     }
 
     private boolean hasUrgentChange(Status sent) {

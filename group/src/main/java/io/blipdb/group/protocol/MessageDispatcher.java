@@ -1,5 +1,6 @@
 package io.blipdb.group.protocol;
 
+import io.blipdb.group.membership.LaterMemberGuard;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.FrameDecoder;
@@ -15,11 +16,13 @@ final class MessageDispatcher {
     private final Components components;
     private final NodeContext context;
     private final HeartbeatSender heartbeats;
+    private final LaterMemberGuard laterMemberGuard;
 
     MessageDispatcher(Components components, HeartbeatSender heartbeats) {
         this.components = components;
         this.context = components.context;
         this.heartbeats = heartbeats;
+        this.laterMemberGuard = new LaterMemberGuard(context);
     }
 
     void onFrame(int senderId, ByteBuffer encoded) {
@@ -32,6 +35,9 @@ final class MessageDispatcher {
         }
         if (context.replica().getRole() != Role.STARTING || frame.message() instanceof Message.Heartbeat) {
             Peer sender = context.peers().resolvePeer(senderId, frame.incarnation());
+            if (!laterMemberGuard.admitMessage(sender, frame.message())) {
+                return;
+            }
             boolean confirmed = frame.confirmed()
                     && !(frame.message() instanceof Message.Heartbeat heartbeat
                             && heartbeat.status().role() == Role.STARTING);

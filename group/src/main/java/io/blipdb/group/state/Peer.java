@@ -26,6 +26,7 @@ public final class Peer {
     private long contactNanos = ProtocolClock.NEVER;
     private long echoNanos = ProtocolClock.NEVER;
     private boolean confirmed;
+    private boolean localVoteEchoed;
     private long generation = Metadata.FIRST_GENERATION;
     private long grantedNonce;
     private Message.BarrierReply barrierReply = NO_BARRIER_REPLY;
@@ -72,6 +73,11 @@ public final class Peer {
         return !clock.hasElapsed(getContactNanos(), timeouts.contactNanos());
     }
 
+    /** Returns whether the peer has recently reported that its log gives the local member a vote. */
+    public boolean hasEchoedLocalVote() {
+        return localVoteEchoed && isInContact();
+    }
+
     /** Returns when the newest heartbeat that the peer has echoed was sent. */
     public long getContactNanos() {
         return local ? clock.getNowNanos() : contactNanos;
@@ -105,6 +111,7 @@ public final class Peer {
         sequenceNumber = heartbeat.sequenceNumber();
         timestamp = heartbeat.timestamp();
         generation = heartbeat.rollbackReport().generation();
+        localVoteEchoed = heartbeat.echo().voting();
         heardNanos = clock.getNowNanos();
         long sentNanos = clock.resolveTimestamp(heartbeat.echo().timestamp());
         if (sentNanos > contactNanos) {

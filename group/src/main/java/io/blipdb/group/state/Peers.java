@@ -167,20 +167,27 @@ public final class Peers {
      * voters that satisfy {@code condition}. All unconfirmed voters may be a rolled-back minority of the grown cluster.
      */
     private boolean mayPredateGrowth(Predicate<Peer> condition) {
-        return replica.getMembership().voterSets().stream()
-                        .anyMatch(set -> set.isQuorum(voter -> !(satisfies(voter, condition) && isConfirmed(voter))))
-                && remotes.stream()
-                        .filter(peer -> isNewcomer(peer.getId()))
-                        .anyMatch(peer ->
-                                !peer.isHeard() || peer.getStatus().last().isAfter(replica.getLast()));
+        return mayHaveForgottenCommits(condition) && remotes.stream().anyMatch(this::isAwaitedNewcomer);
     }
 
-    /** Returns whether the log or the configuration file lists {@code memberId}, and it has never had a vote. */
-    private boolean isNewcomer(int memberId) {
-        Membership membership = replica.getMembership();
-        return membersById.containsKey(memberId)
-                && membership.voterSets().stream().allMatch(set -> set.findVoter(memberId) == null)
-                && (membership.isConfigured(memberId) || !membership.mayHaveUnrecordedRemovals());
+    /** Like {@link #mayPredateGrowth}, for the members that only the local configuration file may list. */
+    public boolean mayPredateFileMembers(Predicate<Peer> condition) {
+        return mayHaveForgottenCommits(condition)
+                && remotes.stream()
+                        .anyMatch(peer -> !replica.getMembership().isListed(peer.getId()) && isAwaitedNewcomer(peer));
+    }
+
+    /** Returns whether some quorum contains no confirmed voter that satisfies {@code condition}. */
+    public boolean mayHaveForgottenCommits(Predicate<Peer> condition) {
+        return replica.getMembership().voterSets().stream()
+                .anyMatch(set -> set.isQuorum(voter -> !(satisfies(voter, condition) && isConfirmed(voter))));
+    }
+
+    /** Returns whether the log or the configuration file lists {@code peer} without a vote, and its log may be better. */
+    private boolean isAwaitedNewcomer(Peer peer) {
+        return membersById.containsKey(peer.getId())
+                && replica.getMembership().voterSets().stream().allMatch(set -> set.findVoter(peer.getId()) == null)
+                && (!peer.isHeard() || peer.getStatus().last().isAfter(replica.getLast()));
     }
 
     public boolean mayFoundCluster() {

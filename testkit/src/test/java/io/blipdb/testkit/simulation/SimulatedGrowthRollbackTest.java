@@ -14,7 +14,6 @@ import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.ForwardingLog;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
@@ -75,7 +74,6 @@ class SimulatedGrowthRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
     void restoredFoundersWaitIfOneFileListsTheLaterMembers() {
         try (var test = new ScriptedCluster(2)) {
             List<SimulatedNode> founders = test.getNodes(0, 1);
@@ -88,7 +86,6 @@ class SimulatedGrowthRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
     void founderThatWasPartitionedDuringTheGrowthCompletesNoQuorumWithRestoredFounders() {
         try (var test = new ScriptedCluster(3)) {
             List<Member> addedMembers = provisionMembers(test, 2);
@@ -107,7 +104,6 @@ class SimulatedGrowthRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
     void restoredFoundersWaitIfTheirMembersChangedAtClusterVersion3() {
         try (var test = new ScriptedCluster(ClusterProfile.createDefault(List.of(2, 2)), new Version3Recovery())) {
             changeMembers(
@@ -136,7 +132,6 @@ class SimulatedGrowthRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "a founder stops")
     void founderThatHasReusedTheEpochOfALaterMemberStops() {
         NodeStorage storage = createStorageOfLaterMember(2, test -> {
             rebootAllNodes(test);
@@ -154,9 +149,6 @@ class SimulatedGrowthRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(
-            issue = "removed_member_stops_restored_cluster",
-            message = "rolled back to before the cluster grew")
     void removedMemberDoesNotStopAClusterThatWasRestoredToBeforeItsAddition() {
         NodeStorage storage = createStorageOfLaterMember(3, test -> {
             List<Member> foundingMembers = test.cluster.findConfiguredMembers();
@@ -169,6 +161,99 @@ class SimulatedGrowthRollbackTest {
 
             assertThatCode(() -> test.runForMillis(5000)).doesNotThrowAnyException();
             assertThat(test.getNodes(0, 1, 2)).allMatch(SimulatedNode::isPrimary);
+        }
+    }
+
+    @Test
+    void sequencerThatWasPartitionedDuringTheGrowthDoesNotContinueWithRestoredFounders() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode sequencer = test.getSequencer();
+            List<SimulatedNode> followers = test.getFollowers();
+            test.simulation.getWorkload().stop();
+            test.runForMillis(1000);
+            List<NodeStorage> snapshots = snapshotVolumes(followers);
+            // Packets that arrived late would end the epoch.
+            Runnable healAction = test.cluster
+                    .getContext()
+                    .network()
+                    .impairLinks(
+                            (senderId, receiverId) -> senderId == sequencer.getId() || receiverId == sequencer.getId(),
+                            link -> link.dropPackets(100));
+            test.runForMillis(12_000);
+            test.startLoad();
+            growAndRollBack(test, followers, snapshots, provisionMembers(test, 2));
+            healAction.run();
+
+            assertFoundersWait(test, test.getNodes(0, 1, 2));
+        }
+    }
+
+    @Test
+    void founderStopsIfALaterMemberHasALongerLogAfterTheSameNumberOfElections() {
+        NodeStorage storage = createStorageOfLaterMember(2, test -> {
+            rebootAllNodes(test);
+            addMembers(test, provisionMembers(test, 3));
+            test.runForMillis(10_000);
+        });
+        try (var test = new ScriptedCluster(2)) {
+            // Two real starts draw different random numbers.
+            test.runForMillis(100);
+            rebootAllNodes(test);
+            startLaterMember(test, storage);
+
+            assertThatThrownBy(() -> test.runForMillis(2000))
+                    .isInstanceOf(DivergenceException.class)
+                    .hasMessageContaining("rolled back to before the cluster grew");
+        }
+    }
+
+    @Test
+    void fourthVoterDoesNotStopThreeMembersThatWereRestoredToBeforeItsAddition() {
+        NodeStorage storage = createStorageOfLaterMember(3, test -> addMembers(test, provisionMembers(test, 1)));
+        try (var test = new ScriptedCluster(3)) {
+            rebootAllNodes(test);
+            startLaterMember(test, storage);
+            test.runForMillis(5000);
+
+            assertThat(test.getNodes(0, 1, 2))
+                    .allMatch(SimulatedNode::isPrimary)
+                    .allMatch(node -> node.getEvents().toString().contains("in a history that this cluster abandoned"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void removedMemberWithABetterLogDoesNotStopARestoredCluster(boolean isFounderRestarted) {
+        NodeStorage storage = createStorageOfLaterMember(3, test -> {
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            rebootAllNodes(test);
+            rebootAllNodes(test);
+            addMembers(test, provisionMembers(test, 1));
+            test.runForMillis(10_000);
+            changeMembers(test, foundingMembers);
+        });
+        try (var test = new ScriptedCluster(3)) {
+            rebootAllNodes(test);
+            test.runForMillis(5000);
+            startLaterMember(test, storage);
+            if (isFounderRestarted) {
+                test.cluster.getNode(0).kill();
+                test.cluster.startNode(test.cluster.getNode(0));
+            }
+
+            assertThatCode(() -> test.runForMillis(5000)).doesNotThrowAnyException();
+            assertThat(test.getNodes(0, 1, 2)).allMatch(SimulatedNode::isPrimary);
+        }
+    }
+
+    @Test
+    void threeFoundersStopForALaterMemberOfFive() {
+        NodeStorage storage = createStorageOfLaterMember(3, test -> addMembers(test, provisionMembers(test, 2)));
+        try (var test = new ScriptedCluster(3)) {
+            rebootAllNodes(test);
+            startLaterMember(test, storage);
+
+            assertThatThrownBy(() -> test.runForMillis(5000)).isInstanceOf(DivergenceException.class);
         }
     }
 
@@ -198,9 +283,11 @@ class SimulatedGrowthRollbackTest {
 
     private static void growAndRollBack(
             ScriptedCluster test, List<SimulatedNode> restoredNodes, List<Member> addedMembers) {
-        List<NodeStorage> snapshots = restoredNodes.stream()
-                .map(node -> node.getStorage().snapshotVolume())
-                .toList();
+        growAndRollBack(test, restoredNodes, snapshotVolumes(restoredNodes), addedMembers);
+    }
+
+    private static void growAndRollBack(
+            ScriptedCluster test, List<SimulatedNode> restoredNodes, List<NodeStorage> snapshots, List<Member> addedMembers) {
         List<SimulatedNode> addedNodes = addMembers(test, addedMembers);
         restoredNodes.forEach(SimulatedNode::losePower);
         addedNodes.forEach(SimulatedNode::kill);
@@ -208,6 +295,10 @@ class SimulatedGrowthRollbackTest {
         for (int index = 0; index < restoredNodes.size(); index++) {
             restoredNodes.get(index).replaceStorage(snapshots.get(index));
         }
+    }
+
+    private static List<NodeStorage> snapshotVolumes(List<SimulatedNode> nodes) {
+        return nodes.stream().map(node -> node.getStorage().snapshotVolume()).toList();
     }
 
     private static void assertFoundersWait(ScriptedCluster test, List<SimulatedNode> founders) {
