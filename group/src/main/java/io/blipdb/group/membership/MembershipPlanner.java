@@ -112,7 +112,8 @@ public final class MembershipPlanner {
                 accuser -> accuser.isInContact() && (accuser.getStatus().unreachableMask() & memberBit) != 0)) {
             return Session.NONE;
         }
-        if (!peer.isInContact() || peer.getStatus().role() == Role.STARTING) {
+        // The view that confirms a disk must record the generation that the disk keeps.
+        if (!peer.isInContact() || peer.getStatus().role() == Role.STARTING || peers.isGenerationOutdated(peer)) {
             return currentSessionId;
         }
         return peers.isVoter(peer) ? peer.getStatus().sessionId() : Session.NONE;

@@ -59,14 +59,22 @@ public final class RollbackGuard {
         advancePassivePhase();
     }
 
+    /** Quorums already assume that an unconfirmed disk was rolled back, and after a reboot of all they need its vote. */
     private void checkGeneration() {
         if (context.peers().isGenerationOutdated(context.peers().getLocal())) {
-            replica.assignIncarnation(context.generateId());
+            if (replica.isConfirmed()) {
+                replica.assignIncarnation(context.generateId());
+            } else {
+                long recordedGeneration = replica.getMembership()
+                        .evidence()
+                        .getGeneration(context.config().localId(), replica.getIncarnation());
+                replica.raiseGeneration(recordedGeneration, context.generateId());
+            }
             context.events()
                     .emit(
                             GroupEvent.Kind.WARNING,
                             "the disk was rolled back: the log records a start of this member that the disk lacks;"
-                                    + " this member votes again once it has caught up");
+                                    + " this member serves again once it has caught up");
         }
     }
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * effect at once; {@link Durability} says which ones may be reported to peers.
  */
 public final class Replica {
+    /** Steps are random, so that two starts from one volume snapshot get different generations. */
+    private static final long MAX_GENERATION_STEP = 1L << 32;
+
     private final Log log;
     private final Durability durability;
     private final MembershipHistory history = new MembershipHistory();
@@ -143,6 +146,12 @@ public final class Replica {
         abandonClaim();
     }
 
+    /** Takes a generation that exceeds {@code baseGeneration} by a step derived from {@code randomId}. */
+    public void raiseGeneration(long baseGeneration, long randomId) {
+        long generation = baseGeneration + 1 + randomId % MAX_GENERATION_STEP;
+        writeMetadata(metadata.clusterId(), metadata.incarnation(), metadata.promisedEpoch(), generation);
+    }
+
     public void appendEntry(LogEntry entry) {
         checkState(
                 entry.epoch() >= lastEpoch && entry.epoch() <= metadata.promisedEpoch(),
@@ -222,10 +231,6 @@ public final class Replica {
         if (durability.isDirty()) {
             durability.startSync(metadata, getLast());
         }
-    }
-
-    void assignGeneration(long generation) {
-        writeMetadata(metadata.clusterId(), metadata.incarnation(), metadata.promisedEpoch(), generation);
     }
 
     /** Adds the membership entries found at start, in a scan that was complete only after {@code gapEndSeqno}. */

@@ -28,9 +28,6 @@ final class ReplicaLoader {
     /** A forced recovery keeps these bits of the cluster id, since a store may still be replaying the old history. */
     private static final long LINEAGE_MASK = (1L << 30) - 1;
 
-    /** Steps are random, so that two starts from one volume snapshot get different generations. */
-    private static final long MAX_GENERATION_STEP = 1L << 32;
-
     private final GroupConfig config;
     private final Log log;
     private final Witness witness;
@@ -91,7 +88,7 @@ final class ReplicaLoader {
             if (witnessed != null && witnessed.confirmedGeneration() == replica.getGeneration()) {
                 replica.confirmDisk();
             } else {
-                replica.assignGeneration(replica.getGeneration() + 1 + idGenerator.getAsLong() % MAX_GENERATION_STEP);
+                replica.raiseGeneration(replica.getGeneration(), idGenerator.getAsLong());
             }
             return;
         }

@@ -52,7 +52,6 @@ class SimulatedRollbackTest {
 
     @ParameterizedTest
     @CsvSource({"3, 1", "5, 1", "5, 2", "7, 3"})
-    @ExpectedFailure(issue = "restored_member_blocks_reboot_of_all", message = "Progress")
     void allMembersResumeAfterRebootsWithAMinorityOfRolledBackVolumes(int nodeCount, int rolledBackCount) {
         try (var test = new ScriptedCluster(nodeCount)) {
             List<SimulatedNode> rolledBackNodes = test.cluster.getNodes().subList(0, rolledBackCount);
