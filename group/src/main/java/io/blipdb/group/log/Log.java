@@ -42,6 +42,12 @@ public interface Log {
     /** Replaces the metadata atomically. Costs two extra fsyncs: use it for promises and checkpoints, not per entry. */
     void writeMetadata(byte[] metadata);
 
+    /** Replaces a second small value in the background. It is no mutation: {@link #sync} does not wait for it. */
+    void writeHint(byte[] hint);
+
+    /** Returns a value of {@link #writeHint} from before the start, usually the last one, or an empty array. */
+    byte[] getRecoveredHint();
+
     /**
      * Starts writing all earlier mutations and runs {@code onDurable} once they are durable. Calls may overlap: they
      * share fsyncs and complete in order.

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * @param owner the thread that calls the log
  * @param writer writes and syncs
  * @param reader reads old entries, so that a peer's catch-up does not delay commits
- * @param allocator preallocates and deletes segment files
+ * @param allocator preallocates and deletes segment files, and writes the hint
  * @param onFailure stops the node; called from any of the executors
  */
 public record LogExecutors(

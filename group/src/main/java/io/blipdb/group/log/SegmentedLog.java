@@ -27,6 +27,7 @@ public final class SegmentedLog implements Log, Closeable {
     private final LogExecutors executors;
     private final LogRecovery recovery;
     private final LogWriter writer;
+    private final HintStore hintStore;
     private final GroupCommitter committer;
     private final LogReader reader;
     private final EpochIndex epochs;
@@ -52,6 +53,7 @@ public final class SegmentedLog implements Log, Closeable {
     private SegmentedLog(LogDirectory directory, LogOptions options, LogExecutors executors) throws IOException {
         this.options = options;
         this.executors = executors;
+        hintStore = new HintStore(directory, executors);
         ManifestStore manifestStore = new ManifestStore(directory);
         LogVerifier.Result verified = LogVerifier.verifyLog(directory, manifestStore);
         Manifest manifest = verified.manifest();
@@ -134,6 +136,14 @@ public final class SegmentedLog implements Log, Closeable {
     @Override
     public void writeMetadata(byte[] metadata) {
         mutations.add(new Mutation.WriteMetadata(metadata));
+    }
+
+    @Override
+    public void writeHint(byte[] hint) {hintStore.submitHint(hint);}
+
+    @Override
+    public byte[] getRecoveredHint() {
+        return hintStore.getRecoveredHint();
     }
 
     @Override

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 
 /** Drives the components in a fixed order. Work that benefits from batching is done in {@link #flushOutput}. */
 final class ProtocolCore implements HostedProtocol {
+    /** Each hint costs one fsync, and a reboot forgets which entries were committed since the last one. */
+    private static final long COMMIT_HINT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Components components;
     private final NodeContext context;
     private final MessageDispatcher dispatcher;
@@ -18,6 +21,7 @@ final class ProtocolCore implements HostedProtocol {
     private final StatusPublisher statusPublisher;
     private final BatchingPolicy batchingPolicy;
     private final IntervalTimer housekeepingTimer;
+    private final IntervalTimer commitHintTimer;
 
     ProtocolCore(Components components, Consumer<GroupStatus> statusConsumer) {
         this.components = components;
@@ -26,6 +30,7 @@ final class ProtocolCore implements HostedProtocol {
         this.dispatcher = new MessageDispatcher(components, heartbeats);
         this.statusPublisher = new StatusPublisher(components, statusConsumer);
         this.batchingPolicy = new BatchingPolicy(readTotals());
+        this.commitHintTimer = new IntervalTimer(context.clock(), COMMIT_HINT_INTERVAL_NANOS);
         this.housekeepingTimer =
                 new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
     }
@@ -73,6 +78,9 @@ final class ProtocolCore implements HostedProtocol {
         components.reconfigurer.onTick();
         components.departure.onTick();
         components.retention.releaseAppliedEntries(components.deliverer.getAppliedSeqno());
+        if (commitHintTimer.tryAcquire()) {
+            context.replica().writeCommitHint();
+        }
     }
 
     @Override

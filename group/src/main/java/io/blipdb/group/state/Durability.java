@@ -86,7 +86,7 @@ public final class Durability {
                 requireNonNullElse(witness.readState(), Witness.State.EMPTY).withNextIncarnation(newIncarnation));
     }
 
-    /** The log does not store the commit position, and after a restart only this keeps a commit from truncation. */
+    /** The log's hint trails the commit position, so after a restart only this keeps the last commits from truncation. */
     void recordCommitted(LogPosition position) {
         if (position.seqno() > committed.seqno()) {
             committed = position;

@@ -2,6 +2,7 @@ package io.blipdb.group.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Member;
 import io.blipdb.group.format.LogPosition;
@@ -30,6 +31,7 @@ public final class Replica {
     private Role role = Role.STARTING;
     private LogPosition committed = LogPosition.ZERO;
     private long lastEpoch;
+    private @Nullable CommitHint writtenHint;
     /** Membership entries up to this seqno may be missing from the history, until a full copy covers it. */
     private long unscannedSeqno;
 
@@ -223,6 +225,15 @@ public final class Replica {
             durability.markDirty();
         }
         commitThrough(Math.max(position.seqno(), log.getFirstSeqno() - 1));
+    }
+
+    /** Starts writing the commit position to the disk, unless it is unchanged. */
+    public void writeCommitHint() {
+        CommitHint hint = new CommitHint(getIncarnation(), committed);
+        if (!hint.equals(writtenHint)) {
+            writtenHint = hint;
+            log.writeHint(hint.encode());
+        }
     }
 
     /** Starts making all earlier mutations durable. */

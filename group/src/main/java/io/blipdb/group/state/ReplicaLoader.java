@@ -2,6 +2,7 @@ package io.blipdb.group.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
@@ -58,6 +59,10 @@ final class ReplicaLoader {
         replica.promiseEpoch(replica.getLast().epoch());
         replica.alignWithStore(point);
         replica.restoreHistory(membershipEntries, log.getFirstSeqno() - 1);
+        CommitHint hint = CommitHint.decode(log.getRecoveredHint());
+        if (hint.incarnation() == metadata.incarnation()) {
+            replica.learnCommitted(hint.committed());
+        }
         if (witnessed != null) {
             replica.learnCommitted(witnessed.committed());
         }

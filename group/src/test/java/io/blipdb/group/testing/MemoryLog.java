@@ -71,6 +71,14 @@ public final class MemoryLog implements Log {
     public void writeMetadata(byte[] metadata) {}
 
     @Override
+    public void writeHint(byte[] hint) {}
+
+    @Override
+    public byte[] getRecoveredHint() {
+        return new byte[0];
+    }
+
+    @Override
     public void sync(Runnable onDurable) {
         syncExecutor.execute(onDurable);
     }

@@ -229,7 +229,6 @@ class SimulatedRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "rebooted_holder_discards_lost_commit", message = "the holder stops")
     void rebootedHolderOfALostCommitThatIsOnlyInItsLogStops() {
         assertHolderStops(createProfile(3, Long.MAX_VALUE), test -> {
             ProcessFaults.stallDevice(test.cluster.getNode(0).getStoreDevice());

@@ -61,6 +61,14 @@ public class ForwardingLog implements Log {
     }
 
     @Override
+    public void writeHint(byte[] hint) {delegate.writeHint(hint);}
+
+    @Override
+    public byte[] getRecoveredHint() {
+        return delegate.getRecoveredHint();
+    }
+
+    @Override
     public void sync(Runnable onDurable) {
         delegate.sync(onDurable);
     }
