@@ -36,6 +36,9 @@ public interface Log {
     /** Removes the entries after {@code seqno}, which must be at least {@code getFirstSeqno() - 1}. */
     void truncateAfter(long seqno);
 
+    /** Copies an inclusive range of entries that were present at start to the file {@code fileName}, which the log never reads. */
+    void saveEntries(long fromSeqno, long toSeqno, String fileName);
+
     /** Removes all entries and continues after a full copy at {@code seqno} and {@code epoch}. Keeps the metadata. */
     void reset(long seqno, long epoch);
 

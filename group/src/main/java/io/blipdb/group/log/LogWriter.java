@@ -66,6 +66,7 @@ final class LogWriter implements Closeable {
                 closeSegment();
                 startSegment(seqno + 1);
             }
+            case Mutation.SaveEntries request -> saveEntries(request);
             case Mutation.Reset(long seqno, long epoch) -> {
                 epochs.reset(seqno, epoch);
                 closeSegment();
@@ -113,6 +114,25 @@ final class LogWriter implements Closeable {
         }
         appender.append(entry);
         epochs.add(entry);
+    }
+
+    /** Writes the readable prefix of the range as a segment with id 0 that no manifest lists. */
+    private void saveEntries(Mutation.SaveEntries request) throws IOException {
+        var reader = new LogReader(directory, this::getSegments);
+        try (var copy = new SegmentAppender(
+                new Segment(0, 0, request.fromSeqno(), 0),
+                directory.openFile(request.fileName()),
+                ByteBuffer.allocate(buffer.capacity()))) {
+            List<LogEntry> entries;
+            do {
+                entries = reader.read(copy.getLastSeqno() + 1, request.toSeqno() + 1, MIN_SEGMENT_BYTES).entries();
+                for (LogEntry entry : entries) {
+                    copy.append(entry);
+                }
+            } while (!entries.isEmpty() && copy.getLastSeqno() < request.toSeqno());
+            copy.sync();
+        }
+        directory.sync();
     }
 
     private void discardBefore(long seqno) throws IOException {

@@ -6,6 +6,8 @@ sealed interface Mutation {
 
     record TruncateAfter(long seqno) implements Mutation {}
 
+    record SaveEntries(long fromSeqno, long toSeqno, String fileName) implements Mutation {}
+
     record Reset(long seqno, long epoch) implements Mutation {}
 
     record DiscardBefore(long seqno) implements Mutation {}

@@ -124,6 +124,9 @@ public final class SegmentedLog implements Log, Closeable {
     }
 
     @Override
+    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {mutations.add(new Mutation.SaveEntries(fromSeqno, toSeqno, fileName));}
+
+    @Override
     public void reset(long seqno, long epoch) {
         tail.reset(seqno);
         epochs.reset(seqno, epoch);

@@ -2,6 +2,7 @@ package io.blipdb.group.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Member;
@@ -26,6 +27,7 @@ public final class Replica {
 
     private final Log log;
     private final Durability durability;
+    private final EventSink events;
     private final MembershipHistory history = new MembershipHistory();
     private Metadata metadata;
     private Role role = Role.STARTING;
@@ -35,10 +37,14 @@ public final class Replica {
     /** Membership entries up to this seqno may be missing from the history, until a full copy covers it. */
     private long unscannedSeqno;
 
+    /** The last entry that an earlier process may have delivered without leaving a record of that, or 0. */
+    private long unwitnessedSeqno;
+
     /** By origin id. */
     private final @Nullable LogEntry[] lastFragments = new LogEntry[Member.ID_LIMIT];
 
-    Replica(Log log, Metadata metadata, Durability durability) {
+    Replica(Log log, Metadata metadata, Durability durability, EventSink events) {
+        this.events = events;
         this.log = log;
         this.metadata = metadata;
         this.durability = durability;
@@ -176,6 +182,7 @@ public final class Replica {
                 "refusing to truncate the log after seqno %s: seqno %s is committed",
                 seqno,
                 committed.seqno());
+        saveUnwitnessedEntries(seqno + 1);
         log.truncateAfter(seqno);
         forgetFragmentsAfter(seqno);
         lastEpoch = log.getEpoch(seqno);
@@ -218,6 +225,7 @@ public final class Replica {
                 throw new DivergenceException("the store at %s conflicts with the log, which is committed through %s"
                         .formatted(position, committed));
             }
+            saveUnwitnessedEntries(Math.max(committed.seqno() + 1, log.getFirstSeqno()));
             log.reset(position.seqno(), position.epoch());
             forgetFragmentsAfter(0);
             lastEpoch = position.epoch();
@@ -251,6 +259,26 @@ public final class Replica {
                         entry.seqno() > gapEndSeqno && containsPosition(new LogPosition(entry.epoch(), entry.seqno())))
                 .forEach(history::onAppended);
         unscannedSeqno = gapEndSeqno;
+    }
+
+    /** Records that no witness says which of the entries after the commit position were committed. */
+    void markTailUnwitnessed() {
+        unwitnessedSeqno = log.getLastSeqno();
+    }
+
+    /** After a reboot, an unfinished tail looks like commits that rollbacks of the other holders have lost. */
+    private void saveUnwitnessedEntries(long fromSeqno) {
+        if (fromSeqno > unwitnessedSeqno) {
+            return;
+        }
+        String fileName = "discarded-%d-%d".formatted(log.getEpoch(fromSeqno), fromSeqno);
+        log.saveEntries(fromSeqno, unwitnessedSeqno, fileName);
+        events.emit(
+                GroupEvent.Kind.WARNING,
+                ("replacing seqnos %d to %d from before the reboot, and keeping them in log/%s; unless disks of other"
+                                + " members were rolled back, no commit is lost and the file can be deleted")
+                        .formatted(fromSeqno, unwitnessedSeqno, fileName));
+        unwitnessedSeqno = fromSeqno - 1;
     }
 
     private void forgetFragmentsAfter(long seqno) {

@@ -52,7 +52,7 @@ final class ReplicaLoader {
         Replica replica = new Replica(
                 log,
                 metadata,
-                new Durability(log, witness, clock, config.bufferLimits().getUnsyncedBytes()));
+                new Durability(log, witness, clock, config.bufferLimits().getUnsyncedBytes()), events);
         Witness.State witnessed = findWitnessedState(metadata.incarnation());
         // A new incarnation is the first mutation, because any durable metadata clears the log's verdict.
         verifyDisk(replica, witnessed);
@@ -65,6 +65,9 @@ final class ReplicaLoader {
         }
         if (witnessed != null) {
             replica.learnCommitted(witnessed.committed());
+        }
+        if (witnessed == null || witnessed.confirmedGeneration() == 0) {
+            replica.markTailUnwitnessed();
         }
         if (config.startMode() == StartMode.FORCE_NEW_CLUSTER) {
             forceNewCluster(replica, storeSeqno);

@@ -3,6 +3,8 @@ package io.blipdb.group.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -20,6 +22,49 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SegmentedLogTest {
     private final CrashingLogDirectory directory = new CrashingLogDirectory();
+
+    @Test
+    void tornHintLeavesThePreviousOne() throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            var crashingDirectory = new CrashingLogDirectory();
+            var fixture = new LogFixture(crashingDirectory);
+            byte[] previousHint = "a".repeat(400).getBytes(StandardCharsets.US_ASCII);
+            byte[] tornHint = "b".repeat(400).getBytes(StandardCharsets.US_ASCII);
+            fixture.log.writeHint(previousHint);
+            fixture.runTasks();
+            crashingDirectory.failAfter(1);
+            fixture.log.writeHint(tornHint);
+            fixture.runTasks();
+            assertThat(fixture.failures).hasSize(1);
+
+            crashingDirectory.losePower(new Random(seed));
+            crashingDirectory.failAfter(Integer.MAX_VALUE);
+
+            assertThat(new LogFixture(crashingDirectory).log.getRecoveredHint()).isIn(previousHint, tornHint);
+        }
+    }
+
+    @Test
+    void savedEntriesOutlastTheirTruncation() throws IOException {
+        var crashingDirectory = new CrashingLogDirectory();
+        new LogFixture(crashingDirectory).commitEntries(100, 1);
+        var fixture = new LogFixture(crashingDirectory);
+
+        fixture.log.saveEntries(11, 100, "saved");
+        fixture.log.truncateAfter(10);
+        fixture.commitEntries(100, 2);
+        crashingDirectory.losePower(new Random(1));
+
+        var format = new RecordFormat(0);
+        ByteBuffer content = ByteBuffer.wrap(crashingDirectory.getContent("saved"));
+        for (long seqno = 11; seqno <= 100; seqno++) {
+            byte[] payload = LogFixture.createEntry(seqno, 1).payload();
+            int payloadOffset = content.position() + RecordFormat.HEADER_BYTES;
+            assertThat(content.getInt()).isEqualTo(format.computeChecksum(payload.length, seqno, 1, 10, payload));
+            assertThat(content.slice(payloadOffset, payload.length)).isEqualTo(ByteBuffer.wrap(payload));
+            content.position(payloadOffset + payload.length + RecordFormat.getPaddingBytes(payload.length));
+        }
+    }
 
     @Test
     void renamedDirectoryIsIntactAndCopiedDirectoryIsNot(@TempDir Path root) throws IOException {

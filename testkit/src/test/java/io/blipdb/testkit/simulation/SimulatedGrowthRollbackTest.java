@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.random.RandomGenerator;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
@@ -254,6 +257,41 @@ class SimulatedGrowthRollbackTest {
             startLaterMember(test, storage);
 
             assertThatThrownBy(() -> test.runForMillis(5000)).isInstanceOf(DivergenceException.class);
+        }
+    }
+
+    /** The founders see what the members of a cluster that never grew see after a reboot with one replaced disk. */
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void replacedDiskCompletesNoQuorumOfFoundersWhoseFilesLackTheLaterMembers(int founderCount, boolean isFileCopy) {
+        try (var test = new ScriptedCluster(founderCount)) {
+            List<SimulatedNode> founders = List.copyOf(test.cluster.getNodes());
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            int quorumSize = founderCount / 2 + 1;
+            founders.subList(quorumSize, founderCount).forEach(SimulatedNode::losePower);
+            test.simulation.awaitCommits();
+            growAndRollBack(test, founders.subList(0, quorumSize), provisionMembers(test, 2));
+            SimulatedNode replacedNode = founders.getFirst();
+            RandomGenerator random = test.scheduler.getRandom();
+            replacedNode.replaceStorage(
+                    isFileCopy ? replacedNode.getStorage().copyFiles(random) : NodeStorage.createEmpty(random));
+            founders.forEach(founder -> test.cluster.startNode(founder, foundingMembers, StartMode.JOIN));
+
+            assertThatCode(() -> test.runForMillis(5000)).doesNotThrowAnyException();
+            assertThat(founders).noneMatch(SimulatedNode::isPrimary);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
+    void restoredFoundersWaitIfNoFileListsTheLaterMembers() {
+        try (var test = new ScriptedCluster(2)) {
+            List<SimulatedNode> founders = test.getNodes(0, 1);
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            growAndRollBack(test, founders, provisionMembers(test, 3));
+            founders.forEach(founder -> test.cluster.startNode(founder, foundingMembers, StartMode.JOIN));
+
+            assertFoundersWait(test, founders);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.state.Witness;
@@ -230,10 +231,43 @@ class SimulatedRollbackTest {
 
     @Test
     void rebootedHolderOfALostCommitThatIsOnlyInItsLogStops() {
-        assertHolderStops(createProfile(3, Long.MAX_VALUE), test -> {
-            ProcessFaults.stallDevice(test.cluster.getNode(0).getStoreDevice());
-            test.runForMillis(1000);
-        });
+        assertHolderStops(createProfile(3, Long.MAX_VALUE), SimulatedRollbackTest::commitWithStalledStore);
+    }
+
+    @Test
+    void rebootedHolderSavesTheEntriesThatItDoesNotKnowToBeCommitted() throws IOException {
+        ClusterProfile profile = createProfile(3, Long.MAX_VALUE);
+        NodeStorage storage = commitWithoutHint(profile);
+        try (var test = new ScriptedCluster(profile, Variant.PRODUCTION)) {
+            startHolder(test, storage);
+            SimulatedNode holder = test.cluster.getNode(0);
+            test.simulation.awaitCondition("the holder has rejoined", holder::isPrimary);
+
+            String fileName = holder.getStorage().disk().listFiles().stream()
+                    .filter(name -> name.startsWith("discarded-"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(holder.getEvents().toString()).contains("keeping them in log/" + fileName);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "rebooted_holder_discards_lost_commit", message = "the holder stops")
+    void rebootedHolderOfALostCommitThatItsHintLacksStops() throws IOException {
+        ClusterProfile profile = createProfile(3, Long.MAX_VALUE);
+        assertHolderStops(profile, commitWithoutHint(profile));
+    }
+
+    /** Returns the volume of a holder that lost power before its store or its hint had any of the lost commits. */
+    private static NodeStorage commitWithoutHint(ClusterProfile profile) throws IOException {
+        NodeStorage storage = commitInOtherHistory(profile, SimulatedRollbackTest::commitWithStalledStore);
+        storage.disk().deleteFile("hint");
+        return storage;
+    }
+
+    private static void commitWithStalledStore(ScriptedCluster test) {
+        ProcessFaults.stallDevice(test.cluster.getNode(0).getStoreDevice());
+        test.runForMillis(1000);
     }
 
     /**
@@ -250,21 +284,29 @@ class SimulatedRollbackTest {
     }
 
     private static void assertHolderStops(ClusterProfile profile, Consumer<ScriptedCluster> commitAction) {
-        NodeStorage storage = commitInOtherHistory(profile, commitAction);
+        assertHolderStops(profile, commitInOtherHistory(profile, commitAction));
+    }
+
+    private static void assertHolderStops(ClusterProfile profile, NodeStorage storage) {
         try (var test = new ScriptedCluster(profile, Variant.PRODUCTION)) {
-            SimulatedNode holder = test.cluster.getNode(0);
-            holder.losePower();
-            test.getNodes(1, 2).forEach(SimulatedNode::kill);
-            test.getNodes(1, 2).forEach(test.cluster::startNode);
-            test.runForMillis(8000);
-            holder.replaceStorage(storage);
-            test.cluster.startNode(holder);
+            startHolder(test, storage);
 
             assertThat(catchThrowable(() -> test.runForMillis(5000)))
                     .as("the holder stops")
                     .isInstanceOf(DivergenceException.class)
                     .hasMessageContaining("is missing from the cluster's history");
         }
+    }
+
+    /** Starts node 0 with {@code storage} after the others have continued in a new epoch. */
+    private static void startHolder(ScriptedCluster test, NodeStorage storage) {
+        SimulatedNode holder = test.cluster.getNode(0);
+        holder.losePower();
+        test.getNodes(1, 2).forEach(SimulatedNode::kill);
+        test.getNodes(1, 2).forEach(test.cluster::startNode);
+        test.runForMillis(8000);
+        holder.replaceStorage(storage);
+        test.cluster.startNode(holder);
     }
 
     private static ClusterProfile createProfile(int nodeCount, long retentionBytes) {

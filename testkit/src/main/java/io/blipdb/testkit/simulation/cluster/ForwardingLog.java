@@ -51,6 +51,9 @@ public class ForwardingLog implements Log {
     }
 
     @Override
+    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {delegate.saveEntries(fromSeqno, toSeqno, fileName);}
+
+    @Override
     public void reset(long seqno, long epoch) {
         delegate.reset(seqno, epoch);
     }
