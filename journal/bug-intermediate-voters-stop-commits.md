@@ -10,4 +10,7 @@ which needs a second quorum rule in elections, commits and barriers. The alterna
 **Attempt.** The alternative was built. The test still failed `Progress`, and `singleMemberGrowsIntoACluster` failed too, so it was reverted.
 In the test three of the five configured members have no usable copy when the two stop, since the second newcomer's disk is empty. The cluster waits as it does for two stopped members and an empty disk.
 
+**What any fix gives up.** After the two stop, only two running members hold data. If those two may commit the second newcomer's vote, they are a quorum. By symmetry any two old members are, so every other quorum needs two old members as well,
+and the first newcomer's vote decides nothing. A fix therefore withholds that vote until the second newcomer runs, and meanwhile acknowledges commits that are on two of five configured members instead of three.
+
 **Test.** `SimulatedOperationsTest.majorityOfBothTheOldAndTheNewMembersCommitsDuringAChange` is expected to fail.

@@ -1,6 +1,6 @@
 # Restored founders serve although their files list the later members
 
-**Found by** an independent test of the operator's tools. Partly fixed.
+**Found by** an independent test of the operator's tools. Fixed wherever a file lists the later members.
 
 **Symptom.** Two members grow to five, and every `blipdb.toml` lists all five. After an outage both founders reboot with volume snapshots from before the growth, and start first.
 They served and sold a seat again, in both runs. When the other three returned, both groups stayed ready with different rows in one run.
@@ -17,15 +17,27 @@ but both stop when the other three return, and those serve the first sale.
 
 **Cost.** After a reboot of a majority that includes the sequencer, such as two of three, a member that is listed but has no vote yet must run too, or the others need `confirm-disk`.
 Meanwhile the third stays ready and answers reads, until its first write gets 1047 after 10 s.
-The second rule lets [one removed node stop a restored cluster](bug-removed-member-stops-restored-cluster.md). No format changes.
+The second rule at first let [one removed node stop a restored cluster](bug-removed-member-stops-restored-cluster.md).
 
-**Still open.** The independent test sold a seat twice in each case, with two restored volumes of five on real processes. Each has an expected failure in `SimulatedGrowthRollbackTest`.
+## Second fix
 
-| Case | Cause |
-|---|---|
-| One founder's file lacks the later members. `config add-member` does not update existing files. | Only the candidate applies the rule, so the others elect that founder. |
-| A third founder was cut off during the growth, and kept running. Every file lists all five. When the later two return, the three stop and no quorum is left. | The same: a process that has served ignores its file (`Peers.logCurrent`). |
-| The snapshots are from release 0.2.0, after a change of members or weights. | Such a log cannot tell a later member from a [removed one](bug-removed-member-blocks-moved-cluster.md), so neither rule applies to members outside it. |
-| Founders that serve reuse the last epoch of the lost history. A returning member does not stop them: they applied its log after their own, and served a row in which its sale had replaced theirs. They stopped only when the verdicts of all three later members differed. | Positions in one epoch show no conflict. |
+An independent test of that fix still sold a seat twice in the first four cases below. The fifth came from reading the code.
 
-Not tried: voters could apply the rule before they grant a pre-vote, which might close the first two cases.
+| Case | Cause | Fix |
+|---|---|---|
+| One founder's file lacks the later members. | Only the candidate applied the rule. | A voter withholds its pre-vote for the members in its own file. |
+| A third founder was cut off during the growth, and kept running. | The same: a process that has served ignores its file. | The same. |
+| The snapshots are from release 0.2.0, after a change of members or weights. | Such a log cannot tell a later member from a [removed one](bug-removed-member-blocks-moved-cluster.md), so neither rule applied. | Both apply, unless the log proves the removal. |
+| Founders that serve reuse the last epoch of the lost history. | Positions in one epoch show no conflict. | The first epoch after a cold start gets one of 16,384 random offsets. A peer whose log gives it a vote at a position where the local log gives it none also proves the conflict. |
+| The founder that was cut off was the sequencer of the snapshots' epoch. | It continued without an election. | An unconfirmed member that waits for its file's members promises a new epoch at its start. |
+
+**Tests.** Each case has one in `SimulatedGrowthRollbackTest`, which fails without its rule. The first four pass on real processes.
+
+**Cost.** Below cluster version 4, a reboot of all waits for a removed member with the highest id while a file lists it. `/ready` says to delete its table or to confirm the disks.
+One file that lists an absent future member now suffices for the wait. `node recover`, and the status of earlier releases, show epochs with their offsets.
+
+## Without such a file: no fix is possible
+
+If no founder that a quorum needs lists a later member, the founders' disks, files and messages equal those of a cluster that lost power at the time of the snapshots, which must resume:
+the argument for [one founder](bug-restored-founder-serves-alone.md) applies unchanged. `restoredFoundersWaitIfNoFileListsTheLaterMembers` is expected to fail.
+The argument does not cover a file of a founder that has served since its start, which is still ignored: that process no longer connects to members outside its log.

@@ -1,19 +1,32 @@
 # One restored disk keeps a rebooted cluster from resuming
 
-**Open.** The fix below was reverted, because it [lost commits beside a moved directory](bug-moved-directory-counts-as-failed-disk.md). Its tests are expected failures.
-
 **Found by** an independent test of the membership fixes. All machines rebooted, one with a restored disk, and the cluster waited for `confirm-disk` although every member was present.
-Release 0.2.0 resumed. The test's script was lost; the simulator showed two causes.
+Release 0.2.0 resumed. The simulator showed two causes.
 
-| Cause | Fix |
+## A volume that is restored in place: fixed
+
+**Cause.** A member whose [generation](bug-stale-witness.md) was below the recorded one took a new incarnation. The other rebooted members were then no quorum: two of three, or four of five.
+
+**Fix.** Only a confirmed member does. Quorums already assume that an unconfirmed one was rolled back, so it keeps its vote and takes a higher generation. It gets no view before that, so the view that confirms it records
+the new generation. This rule was once reverted together with the first attempt below, but had no part in its losses.
+
+**Test.** `SimulatedRollbackTest.allMembersResumeAfterRebootsWithAMinorityOfRolledBackVolumes` failed with `Progress` in every row. Three real nodes resume.
+
+**Cost.** None in formats. The restored member still has to catch up before a cluster of only rebooted members commits.
+
+## An empty or copied directory: every fix loses commits
+
+| Attempt | Result |
 |---|---|
-| A member whose [generation](bug-stale-witness.md) was below the recorded one took a new incarnation. The other rebooted members were then no quorum: two of three, or four of five. | Only a confirmed member does. Quorums already assume that an unconfirmed one was rolled back, so it keeps its vote and takes a higher generation. It gets no view before that, so the view that confirms it records the new generation. |
-| The rule for [any minority of rollbacks](bug-two-restored-disks-lose-commit.md) counted an empty or copied disk as absent, and a whole minority of the others as rolled back. That is more than a minority. | The voter of a member that is heard with another incarnation is part of the minority, unless that member has a vote that the local log lacks. |
+| Count a replaced disk towards the minority that may be rolled back. | It [lost commits beside a moved directory](bug-moved-directory-counts-as-failed-disk.md). |
+| Accept a majority of unconfirmed voters if every member takes part, with whatever disk, so that the holder of each commit is consulted. | The cluster resumed, but all four rows of the test below failed with `SequencerCompleteness`. |
 
-**Kept.** One unconfirmed voter is always assumed to be rolled back, as in 0.2.0. Two rebooted members of three therefore still wait for `confirm-disk` beside an empty disk. Resuming there would be
-within the assumptions, but would turn a wait into a silent loss whenever a second disk was restored.
+Compare two runs of members A to E, whose files list only those five.
 
-**Tests.** `SimulatedRollbackTest.allMembersResumeAfterRebootsWithAMinorityOfRolledBackVolumes` and `allMembersResumeAfterRebootsWithReplacedDisks` failed with `Progress` in every row.
-`emptyDiskAndRolledBackVolumeCompleteNoQuorumWhileTheLastHolderIsDown` shows the limit, and `QuorumTest` compares the rule with an enumeration. Three real nodes with a restored volume, and five with an empty directory, resume.
+1. All lose power, and A's disk is replaced.
+2. D and E lose power. A, B and C add F and G, and commit. Then F and G stop, B and C are restored to before that, and A's disk is replaced.
 
-**Cost.** None in formats; both rules are local. A member that is restored in place still has to catch up, by a full copy if necessary, before a cluster of only rebooted members commits.
+A to E have the same disks, files and messages in both. In the second run three disks of seven have failed, a minority, so they must wait for F or G. They therefore wait in the first run too. The same holds for three members
+that grow to five. Had A been restored in place, the second run would [lose the commit](bug-restored-founders-split-cluster.md), because it would equal a plain reboot; a replaced disk is the one sign that it was none.
+
+**Tests.** `SimulatedGrowthRollbackTest.replacedDiskCompletesNoQuorumOfFoundersWhoseFilesLackTheLaterMembers` is the second run. `SimulatedRollbackTest.allMembersResumeAfterRebootsWithReplacedDisks`, the first, is expected to fail.

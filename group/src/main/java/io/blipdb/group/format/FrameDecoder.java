@@ -46,7 +46,8 @@ public final class FrameDecoder {
                         Status.readFrom(source),
                         readEcho(source),
                         source.hasRemaining()
-                                ? new Message.RollbackReport(source.getLong(), LogPosition.readFrom(source), source.getLong())
+                                ? new Message.RollbackReport(
+                                        source.getLong(), LogPosition.readFrom(source), source.getLong())
                                 : Message.RollbackReport.NONE);
             case ACKNOWLEDGEMENT -> new Message.Acknowledgement(LogPosition.readFrom(source));
             case SUBMISSION -> readSubmission(source);

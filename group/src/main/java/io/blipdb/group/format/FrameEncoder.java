@@ -74,7 +74,10 @@ public final class FrameEncoder {
         target.putLong(echo.timestamp()).putLong(echo.incarnation());
         Buffers.writeBoolean(target, echo.voting());
         echo.acknowledged().writeTo(target.putLong(echo.promisedEpoch()));
-        return hasReport ? writePosition(target.putLong(report.generation()), report.contradiction()).putLong(report.voterMask()) : target;
+        return hasReport
+                ? writePosition(target.putLong(report.generation()), report.contradiction())
+                        .putLong(report.voterMask())
+                : target;
     }
 
     private ByteBuffer writeSubmission(Message.Submission submission) {

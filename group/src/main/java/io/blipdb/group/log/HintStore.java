@@ -69,7 +69,9 @@ final class HintStore {
             file.write(generation % SLOT_COUNT * SLOT_BYTES, slot);
             file.sync();
         } catch (IOException e) {
-            executors.onFailure().accept(new IOException("cannot write the log in " + directory + ": " + e.getMessage(), e));
+            executors
+                    .onFailure()
+                    .accept(new IOException("cannot write the log in " + directory + ": " + e.getMessage(), e));
         }
     }
 

@@ -125,7 +125,8 @@ final class LogWriter implements Closeable {
                 ByteBuffer.allocate(buffer.capacity()))) {
             List<LogEntry> entries;
             do {
-                entries = reader.read(copy.getLastSeqno() + 1, request.toSeqno() + 1, MIN_SEGMENT_BYTES).entries();
+                entries = reader.read(copy.getLastSeqno() + 1, request.toSeqno() + 1, MIN_SEGMENT_BYTES)
+                        .entries();
                 for (LogEntry entry : entries) {
                     copy.append(entry);
                 }

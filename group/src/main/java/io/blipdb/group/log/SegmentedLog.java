@@ -124,7 +124,9 @@ public final class SegmentedLog implements Log, Closeable {
     }
 
     @Override
-    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {mutations.add(new Mutation.SaveEntries(fromSeqno, toSeqno, fileName));}
+    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {
+        mutations.add(new Mutation.SaveEntries(fromSeqno, toSeqno, fileName));
+    }
 
     @Override
     public void reset(long seqno, long epoch) {
@@ -142,7 +144,9 @@ public final class SegmentedLog implements Log, Closeable {
     }
 
     @Override
-    public void writeHint(byte[] hint) {hintStore.submitHint(hint);}
+    public void writeHint(byte[] hint) {
+        hintStore.submitHint(hint);
+    }
 
     @Override
     public byte[] getRecoveredHint() {

@@ -1,17 +1,17 @@
 package io.blipdb.group.membership;
 
-import io.blipdb.group.format.Status;
-import io.blipdb.group.state.Peer;
-import java.util.HashSet;
-import java.util.Set;
-import io.blipdb.group.order.Fitness;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Status;
+import io.blipdb.group.order.Fitness;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Handles a peer that the log has never had and whose history conflicts with the local one, which means that this

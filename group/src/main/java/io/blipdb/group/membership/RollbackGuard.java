@@ -99,7 +99,8 @@ public final class RollbackGuard {
             replica.changeRole(Role.FOLLOWER);
             if (!replica.isConfirmed() && context.peers().mayPredateFileMembers(Peer::isHeard)) {
                 // A sequencer that missed the growth would otherwise continue its epoch without an election.
-                replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), context.config().localId()));
+                replica.promiseEpoch(Epochs.createNext(
+                        replica.getPromisedEpoch(), context.config().localId()));
             }
         }
     }

@@ -58,7 +58,8 @@ public final class Election {
     public void onPreVote(Peer sender, Message.PreVote request) {
         // The sender's configuration file may lack the members for which this member would wait as a candidate.
         if (peers.mayPredateFileMembers(peer -> peer.isLocal()
-                || (peer.isHeard() && !peer.getStatus().last().isAfter(sender.getStatus().last())))) {
+                || (peer.isHeard()
+                        && !peer.getStatus().last().isAfter(sender.getStatus().last())))) {
             return;
         }
         long epoch = replica.getPromisedEpoch();

@@ -60,7 +60,7 @@ final class HeartbeatSender {
         return new Message.RollbackReport(
                 replica.getGeneration(),
                 membership.evidence().findContradiction(receiver.getStatus().committed()),
- receiver.hasEchoedLocalVote() ? 0 : membership.getVoterMask());
+                receiver.hasEchoedLocalVote() ? 0 : membership.getVoterMask());
     }
 
     private boolean hasUrgentChange(Status sent) {

@@ -1,11 +1,11 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.membership.LaterMemberGuard;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.FrameDecoder;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.membership.LaterMemberGuard;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.nio.ByteBuffer;

@@ -2,10 +2,10 @@ package io.blipdb.group.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.blipdb.group.GroupEvent;
-import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.DivergenceException;
+import io.blipdb.group.GroupEvent;
 import io.blipdb.group.Member;
+import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Metadata;

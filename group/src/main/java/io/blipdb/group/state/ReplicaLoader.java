@@ -2,10 +2,10 @@ package io.blipdb.group.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
+import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -52,7 +52,8 @@ final class ReplicaLoader {
         Replica replica = new Replica(
                 log,
                 metadata,
-                new Durability(log, witness, clock, config.bufferLimits().getUnsyncedBytes()), events);
+                new Durability(log, witness, clock, config.bufferLimits().getUnsyncedBytes()),
+                events);
         Witness.State witnessed = findWitnessedState(metadata.incarnation());
         // A new incarnation is the first mutation, because any durable metadata clears the log's verdict.
         verifyDisk(replica, witnessed);

@@ -65,7 +65,10 @@ class FrameCodecTest {
     void rollbackReportSurvivesARoundTrip() {
         var echo = new Message.Echo(4, 5, true, 6, POSITION);
         Frame frame = new Frame(
-                11, 12, true, new Message.Heartbeat(1, 2, 3, STATUS, echo, new Message.RollbackReport(7, POSITION, 0b1011)));
+                11,
+                12,
+                true,
+                new Message.Heartbeat(1, 2, 3, STATUS, echo, new Message.RollbackReport(7, POSITION, 0b1011)));
 
         assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
                 .isEqualTo(frame);

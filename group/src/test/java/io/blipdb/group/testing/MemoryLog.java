@@ -63,7 +63,9 @@ public final class MemoryLog implements Log {
     }
 
     @Override
-    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {throw new UnsupportedOperationException("a MemoryLog has no entries at start");}
+    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {
+        throw new UnsupportedOperationException("a MemoryLog has no entries at start");
+    }
 
     @Override
     public void reset(long seqno, long epoch) {
