@@ -141,6 +141,10 @@ class SimulatedDiskLossTest {
         try (var test = new ScriptedCluster(3);
                 var other = new ScriptedCluster(4)) {
             SimulatedNode foreignNode = test.cluster.getNode(0);
+            // The invariants of one cluster would not allow the node to replay the other's commits into its own store.
+            other.simulation.verifyHistory();
+            var flush = other.cluster.getNode(0).getProcess().flushStore();
+            other.simulation.awaitCondition("the store is flushed", flush::isDone);
             foreignNode.replaceStorage(other.cluster.getNode(0).getStorage().snapshotVolume());
             test.cluster.startNode(foreignNode);
             test.runForMillis(3000);

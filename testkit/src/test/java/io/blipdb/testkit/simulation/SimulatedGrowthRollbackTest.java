@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.random.RandomGenerator;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
@@ -17,6 +14,7 @@ import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.ForwardingLog;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
@@ -25,9 +23,11 @@ import io.blipdb.testkit.simulation.cluster.Variant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Volumes that return to a time before the cluster grew. */
@@ -325,7 +325,10 @@ class SimulatedGrowthRollbackTest {
     }
 
     private static void growAndRollBack(
-            ScriptedCluster test, List<SimulatedNode> restoredNodes, List<NodeStorage> snapshots, List<Member> addedMembers) {
+            ScriptedCluster test,
+            List<SimulatedNode> restoredNodes,
+            List<NodeStorage> snapshots,
+            List<Member> addedMembers) {
         List<SimulatedNode> addedNodes = addMembers(test, addedMembers);
         restoredNodes.forEach(SimulatedNode::losePower);
         addedNodes.forEach(SimulatedNode::kill);

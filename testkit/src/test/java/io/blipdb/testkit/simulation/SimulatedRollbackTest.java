@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.io.IOException;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.state.Witness;
@@ -15,6 +14,7 @@ import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.Variant;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

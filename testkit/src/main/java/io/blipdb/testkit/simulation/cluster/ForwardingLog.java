@@ -51,7 +51,9 @@ public class ForwardingLog implements Log {
     }
 
     @Override
-    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {delegate.saveEntries(fromSeqno, toSeqno, fileName);}
+    public void saveEntries(long fromSeqno, long toSeqno, String fileName) {
+        delegate.saveEntries(fromSeqno, toSeqno, fileName);
+    }
 
     @Override
     public void reset(long seqno, long epoch) {
@@ -64,7 +66,9 @@ public class ForwardingLog implements Log {
     }
 
     @Override
-    public void writeHint(byte[] hint) {delegate.writeHint(hint);}
+    public void writeHint(byte[] hint) {
+        delegate.writeHint(hint);
+    }
 
     @Override
     public byte[] getRecoveredHint() {
