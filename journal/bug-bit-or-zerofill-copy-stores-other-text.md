@@ -1,6 +1,6 @@
 # A BIT or ZEROFILL column is copied to text differently
 
-**Found by** an independent test of clients. Fixed except for `TEXT`, `BLOB` and [generated](bug-upgrade-changes-generated-text.md) columns.
+**Found by** an independent test of clients. **Partly fixed.**
 
 **Symptom.** `UPDATE` and `INSERT ... SELECT` store the value 1 in a VARCHAR as the byte 0x01 or as `0001`. MySQL 8.4 stores `1`. `ALTER TABLE ... MODIFY` agrees with MySQL for both types.
 
@@ -8,6 +8,8 @@
 
 **Fix.** `ColumnAssigner` gives `CHAR`, `VARCHAR`, `BINARY` and `VARBINARY` the digits. The cost: replication refuses a new stored string column whose expression is a `ZEROFILL` column.
 
-**Still open.** A `TEXT` or `BLOB` also takes the displayed text of a subquery, `IF` or `MAX`, because an assignment knows only the type of its value.
+A `TEXT` or `BLOB` gets the digits of any value that is not a column.
 
-**Tests.** `WriteDifferentialTest.copiedNumberKeepsItsDisplayFormatOnlyInALargeObject`, and `SqlKnownIssuesTest.computedNumberIsStoredInALargeObjectAsItsDigits`.
+**Still open** for a computed column of a view or derived table, and for a grouped `MAX`. There MySQL's text depends on whether its plan has a temporary table.
+
+**Tests.** `WriteDifferentialTest.copiedNumberKeepsItsDisplayFormatOnlyInALargeObject`, `QueryComparisonTest.computedNumberIsStoredInALargeObjectAsItsDigits` and, for the open case, `SqlKnownIssuesTest.computedBitOfADerivedTableIsStoredAsItsDigits`.

@@ -15,6 +15,7 @@ directly where it is invalid for the derived type, or a number read as a number.
 
 **Still open.** JSON text is normalized in a select item and in `LENGTH`. Keeping it as text would report the item as a string, which drivers do not parse as JSON.
 `COALESCE` and the operand of `BETWEEN` still pass through the derived type. Since this fix, `ROUND(IF(c, ?, day))` with 240105 gives that number, where MySQL gives 20240105.
+MySQL also widens `COALESCE(column, ?)` to the parameter's derived type, so its text of a `BIT`, DECIMAL or FLOAT column differs (`columnBesideANullParameterHasTheTextOfMySql`). No fix was tried for that.
 
 **Tests.** `ParameterComparisonTest`. For the open cases, `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged` and `parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
 

@@ -1,9 +1,13 @@
 # A UNION with text rounds a quotient
 
-**Found by** an independent test of the fixes of queries. **Open**; no fix was tried.
+**Found by** an independent test of the fixes of queries.
 
 **Symptom.** `SELECT id / 3 FROM seat UNION ALL SELECT 'x'` gives `'0.3333'`, where MySQL gives `'0.333333333'`.
 
-**Cause.** Not traced. The text has the scale of the quotient's type, and MySQL's has all digits that it computed.
+**Cause.** Each operand rounded its items before the type of the `UNION` was known.
 
-**Test.** `SqlKnownIssuesTest.quotientInAUnionWithTextKeepsItsDigits`.
+**Fix.** For a text column, `SetRelation` disables that rounding, and converts numbers as an assignment does, so `BIT` and `ZEROFILL` values give their digits too.
+
+**Still open.** MySQL drops the fraction of a computed zero, truncates `1 / 3` one digit earlier, and does not round under a `DISTINCT` that follows grouping.
+
+**Tests.** `QueryComparisonTest.quotientInAUnionWithTextKeepsItsDigits` and, for the open case, `SqlKnownIssuesTest.computedZeroInAUnionWithTextHasNoFraction`.

@@ -172,6 +172,14 @@ public record SqlType(
         return new SqlType(kind, length, scale, unsigned, collation, members, width);
     }
 
+    /** Returns the type in which a BIT or ZEROFILL value has its digits as text. Any other type is unchanged. */
+    public SqlType withoutDisplayFormat() {
+        if (kind == TypeKind.BIT) {
+            return BIGINT_UNSIGNED;
+        }
+        return zerofillWidth != null && kind != TypeKind.YEAR && !isUnpadded() ? withZerofillWidth(null) : this;
+    }
+
     /** Turns {@link #PREDICATE} into a plain integer, which in JSON is a number and not a boolean. */
     public SqlType withoutTruthMarker() {
         return equals(PREDICATE) ? withLength(2) : this;

@@ -426,4 +426,24 @@ class QueryComparisonTest {
     void nestedRowsAndAveragesOfParametersHaveTheValuesOfMySql(String script) throws Exception {
         servers.assertSameResult(ENTRIES + script);
     }
+
+    @Test
+    void quotientInAUnionWithTextKeepsItsDigits() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT);
+                INSERT INTO seat VALUES (1);
+                SELECT * FROM (SELECT id / 3 FROM seat UNION ALL SELECT 'x') d""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL"})
+    void computedNumberIsStoredInALargeObjectAsItsDigits(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code %s);
+                INSERT INTO seat VALUES (65);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report VALUES ((SELECT code FROM seat));
+                INSERT INTO report SELECT ANY_VALUE(code) FROM seat;
+                SELECT note FROM report""".formatted(type));
+    }
 }

@@ -66,12 +66,35 @@ class SqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0.333333333, x], BlipDB: \\[0.3333, x]")
-    void quotientInAUnionWithTextKeepsItsDigits() throws Exception {
+    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[65], BlipDB: \\[A]")
+    void computedBitOfADerivedTableIsStoredAsItsDigits() throws Exception {
         servers.assertSameResult("""
-                CREATE TABLE seat (id INT);
-                INSERT INTO seat VALUES (1);
-                SELECT * FROM (SELECT id / 3 FROM seat UNION ALL SELECT 'x') d""");
+                CREATE TABLE seat (code BIT(8));
+                INSERT INTO seat VALUES (65);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report SELECT * FROM (SELECT COALESCE(code) FROM seat) d;
+                SELECT note FROM report""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0, x], BlipDB: \\[0.0+, x]")
+    void computedZeroInAUnionWithTextHasNoFraction() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE sale (price DECIMAL(5, 2)); INSERT INTO sale VALUES (1); SELECT price - price FROM sale UNION SELECT 'x'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flags", "price"})
+    @ExpectedFailure(
+            issue = "conditional_parameter_is_converted",
+            message = "MySQL: \\[(65|1.50+)], BlipDB: \\[(A|1.50)]")
+    void columnBesideANullParameterHasTheTextOfMySql(String column) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (flags BIT(8), price DECIMAL(8, 2));
+                INSERT INTO sale VALUES (65, 1.5);
+                PREPARE query FROM 'SELECT CAST(COALESCE(%s, ?) AS CHAR) FROM sale';
+                SET @value = NULL;
+                EXECUTE query USING @value""".formatted(column));
     }
 
     @Test
@@ -94,18 +117,6 @@ class SqlKnownIssuesTest {
     @ExpectedFailure(issue = "alter_table_conversion_differences", message = "MySQL: .*, BlipDB: ")
     void alterTableConvertsRowsAsMySqlDoes(String script) throws Exception {
         servers.assertSameResult(script);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL"})
-    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[65], BlipDB: \\[(A|0065)]")
-    void computedNumberIsStoredInALargeObjectAsItsDigits(String type) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (code %s);
-                INSERT INTO seat VALUES (65);
-                CREATE TABLE report (note TEXT);
-                INSERT INTO report VALUES ((SELECT code FROM seat));
-                SELECT note FROM report""".formatted(type));
     }
 
     @Test

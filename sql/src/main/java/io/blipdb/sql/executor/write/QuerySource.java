@@ -1,12 +1,12 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.sql.executor.ExecutableStatement;
-import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSink;
 import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
+import io.blipdb.sql.type.SqlType;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * The rows of INSERT ... SELECT. The query completes before the first write, so it never reads its own output.
  *
  * @param columns the targets of the query's leading columns. ON DUPLICATE KEY UPDATE reads any further ones.
+ * @param sourceTypes the types from which {@code columns} convert their values
  */
-public record QuerySource(ExecutableStatement query, List<ColumnWriter> columns) implements InsertSource {
+public record QuerySource(ExecutableStatement query, List<ColumnWriter> columns, List<SqlType> sourceTypes)
+        implements InsertSource {
     @Override
     public Rows openRows(@Nullable Object[] frame, WriteContext context) {
         Deque<@Nullable Object[]> rows = new ArrayDeque<>();
@@ -27,14 +29,12 @@ public record QuerySource(ExecutableStatement query, List<ColumnWriter> columns)
             rows.add(values.clone());
         };
         query.execute(context.getStatement(), buffer);
-        List<ResultColumn> resultColumns = query.getResultColumns();
         return new Rows(rows.size(), RowOrigin.BULK_INSERT, row -> {
             @Nullable Object[] values = rows.remove();
             AttachedRow.SELECTED.attachTo(frame, values);
             for (int index = 0; index < columns.size(); index++) {
                 ColumnWriter column = columns.get(index);
-                row[column.getPosition()] = column.convertValue(
-                        values[index], resultColumns.get(index).type(), context);
+                row[column.getPosition()] = column.convertValue(values[index], sourceTypes.get(index), context);
             }
         });
     }

@@ -25,9 +25,10 @@ public final class OutputColumn {
     private static final Expression NULL_VALUE = new Constant(null, SqlType.NULL);
 
     private final RelationColumn column;
-    private final Expression expression;
+    private final Expression unroundedExpression;
     private final @Nullable Set<TableColumn> inputColumns;
     private final boolean readsMutableState;
+    private Expression expression;
     private Stage stage = Stage.LAST;
     private @Nullable LazyValue lazyValue;
 
@@ -35,11 +36,13 @@ public final class OutputColumn {
     public OutputColumn(
             RelationColumn column,
             Expression expression,
+            Expression unroundedExpression,
             @Nullable Set<TableColumn> inputColumns,
             boolean readsMutableState) {
         this.readsMutableState = readsMutableState;
         this.column = column;
         this.expression = expression;
+        this.unroundedExpression = unroundedExpression;
         this.inputColumns = inputColumns;
     }
 
@@ -49,6 +52,13 @@ public final class OutputColumn {
 
     public Expression getExpression() {
         return expression;
+    }
+
+    /** Lets a DECIMAL item keep the digits beyond its scale, unless the block itself uses its value. */
+    void disableRounding() {
+        if (stage == Stage.LAST) {
+            expression = unroundedExpression;
+        }
     }
 
     boolean isDeterminedBy(Set<TableColumn> columns) {

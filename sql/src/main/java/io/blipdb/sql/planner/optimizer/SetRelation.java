@@ -2,8 +2,10 @@ package io.blipdb.sql.planner.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;
@@ -18,12 +20,14 @@ import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -66,6 +70,12 @@ public final class SetRelation implements Relation {
                 nullable |= column.nullable();
             }
             int position = columns.size();
+            if (type.family() == TypeFamily.STRING) {
+                operands.stream()
+                        .filter(SetRelation::streamsItems)
+                        .forEach(operand ->
+                                ((QueryBlock) operand).outputs().get(position).disableRounding());
+            }
             List<RowValue> values = operands.stream()
                     .map(operand -> operand.getColumns().get(position).toValue())
                     .toList();
@@ -220,12 +230,34 @@ public final class SetRelation implements Relation {
         for (RowValue value : operand.getValues()) {
             RelationColumn target = columns.get(computations.size());
             SqlType type = target.description().type();
-            Expression converted = type.kind() == TypeKind.BINARY
-                    ? Casts.createCast(value, type, true)
-                    : Coercions.coerceTo(state.roundIfAggregate(value), type);
-            computations.add(new Projection.Computation(target.slot(), converted));
+            boolean keepsDigits = type.family() == TypeFamily.STRING && streamsItems(operand);
+            computations.add(new Projection.Computation(
+                    target.slot(), convertValue(keepsDigits ? value : state.roundIfAggregate(value), type)));
         }
         return computations;
+    }
+
+    /** Returns whether MySQL computes the items of {@code operand} without a temporary table, which would round them. */
+    private static boolean streamsItems(Relation operand) {
+        return operand instanceof QueryBlock block
+                && !block.distinct()
+                && block.windows().isEmpty();
+    }
+
+    /** As in an assignment, the text of a number has all its computed digits that fit {@code type}, and no display format. */
+    private static Expression convertValue(Expression value, SqlType type) {
+        if (type.kind() == TypeKind.BINARY) {
+            return Casts.createCast(value, type, true);
+        }
+        if (type.family() == TypeFamily.STRING && value.type().kind() == TypeKind.DECIMAL) {
+            int maxLength = Ints.saturatedCast(type.length());
+            return Derivation.of(type)
+                    .apply(
+                            Operand.asDecimal(value),
+                            (number, _) -> Ascii.truncate(number.toPlainString(), maxLength, ""));
+        }
+        SqlType source = type.isString() ? value.type().withoutDisplayFormat() : value.type();
+        return Coercions.coerceTo(Coercions.coerceTo(value, source), type);
     }
 
     /** A key condition applies to an operand's column only if no conversion lies between them. */

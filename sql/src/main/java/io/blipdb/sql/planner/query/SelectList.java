@@ -162,6 +162,7 @@ final class SelectList {
         outputs.add(new OutputColumn(
                 new RelationColumn(description, slot, expression.coercibility()),
                 expression,
+                bound.expression(),
                 isDeterministic ? inputColumns : null,
                 ExpressionNodes.containsMatch(
                         nodes.get(outputs.size()),

@@ -4,6 +4,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.Assignments;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.ParameterDerivation;
@@ -23,10 +24,21 @@ record AssignmentBinder(RowSourcePlanner planner, ParameterDerivation derivation
                 requireAssignable(columns.get(index));
                 derivation.deriveFromContext(
                         values.get(index), columns.get(index).getColumn().type(), Usage.ASSIGNED);
-                expressions[index] = planner.bindExpression(values.get(index));
+                expressions[index] = bindValue(values.get(index), columns.get(index));
             }
         }
         return new Assignments(columns, expressions, frameOffset);
+    }
+
+    /** A TEXT or BLOB {@code column} takes the displayed form of a number only from another column. */
+    private Expression bindValue(ExpressionNode node, ColumnWriter column) {
+        Expression value = planner.bindExpression(node);
+        boolean isColumn = node instanceof ExpressionNode.ColumnReference
+                || node instanceof ExpressionNode.InsertedValue
+                || node instanceof DefaultValue;
+        return !isColumn && column.getColumn().type().isLargeObject()
+                ? Coercions.coerceTo(value, value.type().withoutDisplayFormat())
+                : value;
     }
 
     static void requireAssignable(ColumnWriter column) {

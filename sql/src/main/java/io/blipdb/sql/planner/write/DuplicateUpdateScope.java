@@ -149,7 +149,17 @@ final class DuplicateUpdateScope implements Scope {
                     AttachedRow.SELECTED.bindColumn(
                             position, plan.getResultColumns().get(position).type()));
         }
-        source = new QuerySource(plan, listedColumns);
+        // Only a column keeps its display format. MySQL makes columns of grouped results and of set operations.
+        boolean isStreamed =
+                query.body() instanceof Select select && select.groupBy().isEmpty() && !select.distinct();
+        source = new QuerySource(
+                plan,
+                listedColumns,
+                plan.getResultColumns().stream()
+                        .map(column -> isStreamed && column.origin() == null
+                                ? column.type().withoutDisplayFormat()
+                                : column.type())
+                        .toList());
     }
 
     /** Returns the columns in {@code node} that the target table does not have. */
