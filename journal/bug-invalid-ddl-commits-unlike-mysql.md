@@ -1,6 +1,6 @@
 # Invalid DDL commits implicitly where MySQL does not, and the reverse
 
-**Found by** the author of [the fix of implicit commits](bug-failed-statement-omits-implicit-commit.md) and an independent test of DDL. **Open**; no fix was tried.
+**Found by** the author of [the fix of implicit commits](bug-failed-statement-omits-implicit-commit.md) and an independent test of DDL.
 
 **Symptom.** After `CREATE TABLE ... SELECT NOW(9)` fails, `ROLLBACK` undoes writes that MySQL 8.4 has committed. After `DATE'x'`, `CAST(1 AS CHAR(99999999999))`,
 an empty table name or a `DECIMAL(70)` column, it keeps writes that MySQL rolls back.
@@ -8,4 +8,10 @@ an empty table name or a `DECIMAL(70)` column, it keeps writes that MySQL rolls 
 **Cause.** MySQL commits after parsing. Here the error code decides, although 1426 comes from both phases. That fix causes the commits after the literal, the cast and
 the name. It stays, because a missing table or column is the more common error.
 
-**Test.** `DefinitionKnownIssuesTest.invalidDefinitionCommitsImplicitlyAsInMySql`.
+**Fix.** The checks that MySQL's parser makes throw `ParsePhaseException`, so the origin of an error decides. `ParsePhaseChecks` makes those of table names and columns
+during planning. As in MySQL, they now also fail a statement with `IF EXISTS` or `IF NOT EXISTS`.
+
+**Still open.** An unknown character set or collation may be one that only MySQL has, and an early error would fail a `CREATE TABLE IF NOT EXISTS` that works today.
+The length of a column name, and a literal default of a `TEXT` column, which depends on `sql_mode`, are still checked during execution.
+
+**Tests.** `invalidDefinitionCommitsImplicitlyAsInMySql` in `DefinitionLockComparisonTest` and, for the rest, in `DefinitionKnownIssuesTest`.

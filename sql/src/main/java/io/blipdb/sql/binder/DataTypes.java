@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.error.ParsePhaseException;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -49,7 +50,7 @@ public final class DataTypes {
         }
         Collation collation = Collation.forName(collationName);
         if (characterSet != null && characterSet != collation.getCharacterSet()) {
-            throw new SqlException(ErrorCode.COLLATION_CHARSET_MISMATCH, collation.getName(), characterSet.getName());
+            throw new ParsePhaseException(ErrorCode.COLLATION_CHARSET_MISMATCH, collation.getName(), characterSet.getName());
         }
         return collation;
     }
@@ -138,7 +139,12 @@ public final class DataTypes {
 
     private SqlType resolveVarchar(Collation collation) {
         long maxLength = SqlType.LOB_BYTES / collation.getCharacterSet().getMaxBytesPerCharacter();
-        return SqlType.ofVarchar(getLength(1, maxLength, ErrorCode.TOO_BIG_FIELDLENGTH), collation);
+        long length = Objects.requireNonNullElse(syntax.length(), 1L);
+        if (length > maxLength) {
+            // The limit depends on the table's character set, which MySQL's parser does not know.
+            throw new SqlException(ErrorCode.TOO_BIG_FIELDLENGTH, columnName, maxLength);
+        }
+        return SqlType.ofVarchar((int) length, collation);
     }
 
     private SqlType resolveLargeObject(Collation collation) {
@@ -191,7 +197,7 @@ public final class DataTypes {
     private int getLength(long defaultLength, long maxLength, ErrorCode error) {
         long length = Objects.requireNonNullElse(syntax.length(), defaultLength);
         if (length > maxLength) {
-            throw new SqlException(error, columnName, maxLength);
+            throw new ParsePhaseException(error, columnName, maxLength);
         }
         return (int) length;
     }
@@ -199,7 +205,7 @@ public final class DataTypes {
     private int getPrecision(int maxPrecision) {
         long precision = Objects.requireNonNullElse(syntax.length(), 0L);
         if (precision > maxPrecision) {
-            throw new SqlException(ErrorCode.TOO_BIG_PRECISION, precision, columnName, maxPrecision);
+            throw new ParsePhaseException(ErrorCode.TOO_BIG_PRECISION, precision, columnName, maxPrecision);
         }
         return (int) precision;
     }
@@ -207,10 +213,10 @@ public final class DataTypes {
     private int getScale(int precision) {
         int scale = Objects.requireNonNullElse(syntax.scale(), 0);
         if (scale > SqlType.MAX_DECIMAL_SCALE) {
-            throw new SqlException(ErrorCode.TOO_BIG_SCALE, scale, columnName, SqlType.MAX_DECIMAL_SCALE);
+            throw new ParsePhaseException(ErrorCode.TOO_BIG_SCALE, scale, columnName, SqlType.MAX_DECIMAL_SCALE);
         }
         if (scale > precision) {
-            throw new SqlException(ErrorCode.M_BIGGER_THAN_D, columnName);
+            throw new ParsePhaseException(ErrorCode.M_BIGGER_THAN_D, columnName);
         }
         return scale;
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.error.ParsePhaseException;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
@@ -39,7 +40,7 @@ public final class Literals {
         }
         TemporalParser.Result<LocalDateTime> utc = TemporalParser.parseZonedDateTime(text, ZoneOffset.UTC);
         if (utc == null || utc.isTruncated()) {
-            throw new SqlException(ErrorCode.WRONG_VALUE, "DATETIME", text);
+            throw new ParsePhaseException(ErrorCode.WRONG_VALUE, "DATETIME", text);
         }
         return Derivation.of(SqlType.ofDateTime(utc.scale()))
                 .withVariability(Variability.PARAMETER)
@@ -112,7 +113,7 @@ public final class Literals {
                 || parsed.isTruncated()
                 || parsed.hasTime() == (literal.kind() == LiteralKind.DATE)
                 || (parsed.value() instanceof Duration time && time.abs().compareTo(Temporals.MAX_TIME) > 0)) {
-            throw new SqlException(
+            throw new ParsePhaseException(
                     ErrorCode.WRONG_VALUE, literal.kind() == LiteralKind.TIMESTAMP ? "DATETIME" : literal.kind(), text);
         }
         return parsed;

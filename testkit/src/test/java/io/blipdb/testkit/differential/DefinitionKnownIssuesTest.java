@@ -34,7 +34,7 @@ class DefinitionKnownIssuesTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SELECT NOW(9)", "SELECT DATE'x'", "SELECT CAST(1 AS CHAR(99999999999))", "(price DECIMAL(70))"})
+            strings = {"(note TEXT CHARSET missing)", "(note TEXT DEFAULT 'x')"})
     @ExpectedFailure(
             issue = "invalid_ddl_commits_unlike_mysql",
             message = "MySQL: (error \\d+) \\[[01]], BlipDB: \\1 \\[[01]]")

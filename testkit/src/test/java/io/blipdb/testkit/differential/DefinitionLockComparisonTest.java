@@ -80,6 +80,19 @@ class DefinitionLockComparisonTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT NOW(9)", "SELECT DATE'x'", "SELECT CAST(1 AS CHAR(99999999999))", "(price DECIMAL(70))", "(note VARCHAR(70000))", "(id INT NOT NULL DEFAULT NULL)", "(id INT ON UPDATE NOW())", "(id INT, CHECK (id > DATE'x'))", "LIKE ``"})
+    void invalidDefinitionCommitsImplicitlyAsInMySql(String definition) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            String error = session.executeScript(
+                    "CREATE TABLE seat (id INT); BEGIN; INSERT INTO seat VALUES (1); CREATE TABLE report "
+                            + definition);
+            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
+        });
+    }
+
     private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             connector.openSession().executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; " + holderSql);

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.table;
 
+import io.blipdb.sql.error.ParsePhaseException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,12 +39,9 @@ final class ColumnFactory {
     /** Returns the column without a slot. */
     static Column createColumn(ColumnDefinition definition, Collation tableCollation, EvaluationContext context) {
         String name = definition.name();
-        SqlType type = DataTypes.resolve(definition.type(), tableCollation, name);
+        SqlType type = resolveType(definition, tableCollation);
         boolean nullable = requireNonNullElse(definition.nullable(), !definition.autoIncrement());
         StoredExpression onUpdate = definition.onUpdate();
-        if (onUpdate != null && !matchesTimestampType(onUpdate, type)) {
-            throw new SqlException(ErrorCode.INVALID_ON_UPDATE, name);
-        }
         String onUpdateText = onUpdate == null ? null : ValueSource.formatCurrentTimestamp(type);
         Column column = new Column(
                 name,
@@ -58,6 +56,27 @@ final class ColumnFactory {
         return column.withSource(createSource(definition, column, context)).withVisibility(definition.visible());
     }
 
+    /** Returns the type of {@code definition}, after the checks of its attributes that MySQL's parser makes. */
+    static SqlType resolveType(ColumnDefinition definition, Collation tableCollation) {
+        SqlType type = DataTypes.resolve(definition.type(), tableCollation, definition.name());
+        if (definition.onUpdate() != null && !matchesTimestampType(definition.onUpdate(), type)) {
+            throw new ParsePhaseException(ErrorCode.INVALID_ON_UPDATE, definition.name());
+        }
+        if (definition.autoIncrement() && definition.generatedAs() == null && !type.isInteger()) {
+            throw new ParsePhaseException(ErrorCode.WRONG_FIELD_SPEC, definition.name());
+        }
+        return type;
+    }
+
+    /** Rejects a default of NULL or CURRENT_TIMESTAMP, without parentheses, that the column {@code name} cannot have. */
+    static void checkDefaultKeyword(StoredExpression value, String name, SqlType type, boolean nullable) {
+        if (value.expression() instanceof ExpressionNode.FunctionCall
+                ? !matchesTimestampType(value, type)
+                : !nullable && value.expression().equals(ExpressionNode.Literal.NULL)) {
+            throw new ParsePhaseException(ErrorCode.INVALID_DEFAULT, name);
+        }
+    }
+
     /** Returns the source for {@code DEFAULT value}. A literal is converted now, in the session's time zone. */
     static ValueSource createDefault(
             Column column, StoredExpression value, boolean parenthesized, EvaluationContext context) {
@@ -65,10 +84,8 @@ final class ColumnFactory {
         if (parenthesized) {
             return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, value.text());
         }
+        checkDefaultKeyword(value, column.name(), type, column.nullable());
         if (value.expression() instanceof ExpressionNode.FunctionCall) {
-            if (!matchesTimestampType(value, type)) {
-                throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
-            }
             return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, ValueSource.formatCurrentTimestamp(type));
         }
         Expression literal = TableExpressions.bindNode(value.expression(), List.of());
@@ -169,10 +186,6 @@ final class ColumnFactory {
                     definition.generatedAs().text());
         }
         if (definition.autoIncrement()) {
-            if (!column.type().isInteger()) {
-                throw new SqlException(ErrorCode.WRONG_FIELD_SPEC, column.name());
-            }
-
             if (defaultValue != null && !defaultValue.expression().equals(ExpressionNode.Literal.NULL)) {
                 throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
             }

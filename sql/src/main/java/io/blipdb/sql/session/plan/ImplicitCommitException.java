@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.error.ParsePhaseException;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.SqlException;
@@ -43,11 +44,8 @@ public final class ImplicitCommitException extends SqlException {
                     UNKNOWN_CHARACTER_SET,
                     VIEW_SELECT_VARIABLE,
                     WRONG_PARAMCOUNT_TO_NATIVE_FCT,
-                    TOO_BIG_PRECISION,
-                    TOO_BIG_SCALE,
-                    M_BIGGER_THAN_D,
                     NOT_SUPPORTED_YET -> true;
-            default -> error.isTransient();
+            default -> error instanceof ParsePhaseException || error.isTransient();
         };
     }
 }

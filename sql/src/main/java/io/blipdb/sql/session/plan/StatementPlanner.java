@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.ddl.table.ParsePhaseChecks;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -100,6 +101,9 @@ public final class StatementPlanner {
             PlanningMemory memory) {
         SessionPlanningContext context =
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
+        if (syntax instanceof SchemaStatement schema) {
+            ParsePhaseChecks.checkStatement(schema);
+        }
         ExecutableStatement executable;
         try {
             executable = createExecutableOrDenyAccess(syntax, context, request);

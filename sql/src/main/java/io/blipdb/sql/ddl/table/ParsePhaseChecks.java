@@ -1,0 +1,103 @@
+package io.blipdb.sql.ddl.table;
+
+import io.blipdb.sql.binder.DataTypes;
+import io.blipdb.sql.binder.table.TableExpressions;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ParsePhaseException;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.StoredExpression;
+import io.blipdb.sql.parser.tree.TableElement;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the errors in the names and columns of a schema statement that MySQL reports before its implicit commit. */
+public final class ParsePhaseChecks {
+    private ParsePhaseChecks() {}
+
+    public static void checkStatement(SchemaStatement statement) {
+        switch (statement) {
+            case SchemaStatement.CreateTable create -> {
+                checkName(create.name());
+                create.elements().forEach(element -> runCheck(() -> checkElement(element)));
+                runCheck(() -> checkOptions(create.options()));
+            }
+            case SchemaStatement.CreateTableLike create -> {
+                checkName(create.name());
+                checkName(create.source());
+            }
+            case SchemaStatement.AlterTable alter -> {
+                checkName(alter.name());
+                alter.actions().forEach(ParsePhaseChecks::checkAction);
+            }
+            case SchemaStatement.RenameTable(List<SchemaStatement.TableRename> renames) ->
+                renames.forEach(rename -> {
+                    checkName(rename.oldName());
+                    checkName(rename.newName());
+                });
+            case SchemaStatement.TruncateTable truncate -> checkName(truncate.name());
+            case SchemaStatement.CreateView create -> checkName(create.name());
+            case SchemaStatement.DropTable drop -> drop.names().forEach(ParsePhaseChecks::checkName);
+            case SchemaStatement.DropView drop -> drop.names().forEach(ParsePhaseChecks::checkName);
+            default -> {}
+        }
+    }
+
+    private static void checkAction(AlterAction action) {
+        switch (action) {
+            case AlterAction.RenameTo rename -> checkName(rename.newName());
+            case AlterAction.AddColumn add -> runCheck(() -> checkElement(add.column()));
+            case AlterAction.ChangeColumn change -> runCheck(() -> checkElement(change.column()));
+            case AlterAction.AddConstraint add -> runCheck(() -> checkElement(add.constraint()));
+            case AlterAction.SetOptions set -> runCheck(() -> checkOptions(set.options()));
+            default -> {}
+        }
+    }
+
+    private static void checkName(TableName name) {
+        Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
+    }
+
+    private static void checkOptions(TableOptions options) {
+        DataTypes.resolveCollation(options.characterSet(), options.collation(), Collation.DEFAULT);
+    }
+
+    private static void checkElement(TableElement element) {
+        if (element instanceof TableElement.CheckDefinition check) {
+            checkLiterals(check.condition());
+        } else if (element instanceof TableElement.ColumnDefinition column) {
+            SqlType type = ColumnFactory.resolveType(column, Collation.DEFAULT);
+            StoredExpression value = column.defaultValue();
+            checkLiterals(value);
+            checkLiterals(column.generatedAs());
+            if (value != null && !column.expressionDefault() && !column.autoIncrement() && column.generatedAs() == null) {
+                ColumnFactory.checkDefaultKeyword(value, column.name(), type, !Boolean.FALSE.equals(column.nullable()));
+            }
+        }
+    }
+
+    private static void checkLiterals(@Nullable StoredExpression expression) {
+        if (expression != null) {
+            TableExpressions.listNodes(expression.text()).stream()
+                    .filter(ExpressionNode.Literal.class::isInstance)
+                    .forEach(literal -> TableExpressions.bindNode(literal, List.of()));
+        }
+    }
+
+    /** Leaves every error of {@code check} other than a {@link ParsePhaseException} to the statement's execution. */
+    private static void runCheck(Runnable check) {
+        try {
+            check.run();
+        } catch (SqlException error) {
+            if (error instanceof ParsePhaseException) {
+                throw error;
+            }
+        }
+    }
+}
