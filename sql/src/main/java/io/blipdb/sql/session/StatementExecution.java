@@ -501,6 +501,12 @@ final class StatementExecution {
             retryCount++;
             retryTransaction();
         } else {
+            if (cause instanceof ImplicitCommitException error
+                    && error.releasesTableLocks()
+                    && (phase == Phase.PLAN || planningError != null)
+                    && !transaction.isOpen()) {
+                session.getTableLocks().abandonLocks();
+            }
             failure = cause;
             phase = Phase.REPLY;
         }

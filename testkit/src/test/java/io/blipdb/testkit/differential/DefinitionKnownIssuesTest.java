@@ -47,15 +47,4 @@ class DefinitionKnownIssuesTest {
             return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
         });
     }
-
-    @Test
-    @ExpectedFailure(issue = "table_locks_outlast_rename_or_error", message = "MySQL: \\[], BlipDB: error 1205")
-    void failedLockTablesReleasesTheEarlierLocks() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            connector
-                    .openSession()
-                    .executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; LOCK TABLES missing READ");
-            return connector.openSession().executeScript("SET lock_wait_timeout = 1; SELECT * FROM draft");
-        });
-    }
 }

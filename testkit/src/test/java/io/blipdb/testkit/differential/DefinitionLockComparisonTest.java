@@ -43,6 +43,11 @@ class DefinitionLockComparisonTest {
     }
 
     @Test
+    void failedLockTablesReleasesTheEarlierLocks() throws Exception {
+        compareAfterLockedStatement("LOCK TABLES missing READ", "SELECT * FROM draft");
+    }
+
+    @Test
     void dropOfTheLastLockedTableEndsItsLock() throws Exception {
         compareAfterLockedStatement("DROP TABLE draft", "CREATE TABLE draft (id INT)");
     }

@@ -12,13 +12,21 @@ import io.blipdb.sql.parser.tree.Statement;
 public final class ImplicitCommitException extends SqlException {
     private static final long serialVersionUID = 1;
 
-    private ImplicitCommitException(SqlException error) {
+    private final boolean releasesTableLocks;
+
+    private ImplicitCommitException(SqlException error, boolean releasesTableLocks) {
         super(requireNonNull(error.getMessage()), error.getCode());
+        this.releasesTableLocks = releasesTableLocks;
+    }
+
+    /** Returns whether MySQL also releases the session's table locks before it reports the error. */
+    public boolean releasesTableLocks() {
+        return releasesTableLocks;
     }
 
     /** Returns the planning {@code error} of {@code syntax}, as an instance of this class if a commit precedes it. */
     static SqlException classifyError(SqlException error, Statement syntax) {
-        return commitsImplicitly(syntax) && !precedesCommit(error) ? new ImplicitCommitException(error) : error;
+        return commitsImplicitly(syntax) && !precedesCommit(error) ? new ImplicitCommitException(error, syntax instanceof SessionStatement.LockTables) : error;
     }
 
     private static boolean commitsImplicitly(Statement syntax) {
