@@ -9,6 +9,8 @@ gives 1100. So do `CREATE VIEW` and `DROP DATABASE`, where it gives 1192.
 
 **Fix.** `LockedDefinition` checks the tables that a schema statement names, and refuses DDL on views and databases. The session's list of locked tables follows renames and drops, which used to end all checks.
 
+It does not cover a session that has only `READ LOCAL`, which is [a snapshot](bug-read-local-blocks-no-writer.md), nor the statements that the compatibility page lists.
+
 **Cost.** A script that relied on such DDL now fails, as it does in MySQL.
 
 **Test.** `DefinitionLockComparisonTest.lockTablesRefusesDdlOnOtherTables`.

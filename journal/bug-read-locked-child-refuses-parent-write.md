@@ -6,6 +6,6 @@
 
 **Cause.** The check for 1099 also covers the tables that a statement reaches only by a cascade.
 
-**Fix.** The check skips those tables. The parent's `WRITE` lock already locks them exclusively. No cost is known.
+**Fix.** The check skips those tables. The parent's `WRITE` lock already locks them exclusively. No cost is known. A `RENAME` of that parent, which rewrites the child's definition, still gets 1099.
 
 **Test.** `DefinitionLockTest.parentIsWrittenWhileItsCascadeTargetIsLockedForReading`.

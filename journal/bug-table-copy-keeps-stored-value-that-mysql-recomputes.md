@@ -8,7 +8,12 @@ changed the type of another column. MySQL computed the next day and BlipDB kept 
 A copy keeps unchanged stored columns, so that adding a functional index does not change them. Release 0.2.0 computed them in every copy, and MySQL does
 under `ALGORITHM=COPY`.
 
-## Why it is open
+## Partial fix
+
+From cluster version 4, a client's change that converts a column computes all generated columns again if a stored one depends on the time zone. The pending change
+records that. Tables with foreign keys, expressions that read other settings, and a binary log for MariaDB are exempt.
+
+## Why the rest is open
 
 Computing them again is wrong for a followed source whose `SYSTEM` time zone is not UTC, where keeping them is right, and can orphan the children of a
 generated key. A fix must record in the pending change whether its time zone is known, and exempt the columns of foreign keys. That is not enough, though: MySQL also copies where
@@ -17,4 +22,4 @@ one time zone. What remains to try is to compare each stored value with its expr
 
 ## Tests
 
-Shown on real processes, with MySQL 8.4 as source and as replica.
+`tableCopyComputesAStoredColumnInTheTimeZoneOfItsSession` in `DefinitionLockComparisonTest` and, for `BIGINT`, in `SqlKnownIssuesTest`. The bug was shown on real processes, with MySQL 8.4 as source and as replica.

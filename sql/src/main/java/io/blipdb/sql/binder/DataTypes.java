@@ -1,8 +1,8 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.error.ParsePhaseException;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.type.CharacterSet;
@@ -50,7 +50,8 @@ public final class DataTypes {
         }
         Collation collation = Collation.forName(collationName);
         if (characterSet != null && characterSet != collation.getCharacterSet()) {
-            throw new ParsePhaseException(ErrorCode.COLLATION_CHARSET_MISMATCH, collation.getName(), characterSet.getName());
+            throw new ParsePhaseException(
+                    ErrorCode.COLLATION_CHARSET_MISMATCH, collation.getName(), characterSet.getName());
         }
         return collation;
     }
@@ -144,7 +145,7 @@ public final class DataTypes {
             // The limit depends on the table's character set, which MySQL's parser does not know.
             throw new SqlException(ErrorCode.TOO_BIG_FIELDLENGTH, columnName, maxLength);
         }
-        return SqlType.ofVarchar((int) length, collation);
+        return SqlType.ofVarchar(length, collation);
     }
 
     private SqlType resolveLargeObject(Collation collation) {

@@ -1,10 +1,9 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.error.ParsePhaseException;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;

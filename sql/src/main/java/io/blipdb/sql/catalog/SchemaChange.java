@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId the cluster in which a client asked for the change; null for a migration, and in the records of
  *     earlier releases
  * @param connectionId the connection of that client, whose named locks last until the change ends; null likewise
+ * @param recomputesStoredColumns whether the copy computes unchanged stored columns again; null likewise
  */
 public record SchemaChange(
         int id,
@@ -29,7 +30,8 @@ public record SchemaChange(
         @Nullable Integer migrationId,
         @Nullable LoggedStatement loggedStatement,
         @Nullable Long clusterId,
-        @Nullable Long connectionId) {
+        @Nullable Long connectionId,
+        @Nullable Boolean recomputesStoredColumns) {
     public boolean isMigration() {
         return migrationId != null;
     }

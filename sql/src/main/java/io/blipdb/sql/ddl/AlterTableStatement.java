@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.table.SessionDependencies;
@@ -9,6 +10,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
@@ -143,7 +145,30 @@ final class AlterTableStatement {
                 null,
                 editor.findLoggedStatement(),
                 context.transactions().manager().getClusterId(),
-                session.getSession().getConnectionId());
+                session.getSession().getConnectionId(),
+                recomputesStoredColumns(table, target, editor, context));
+    }
+
+    /**
+     * MySQL computes all stored columns in the session's time zone when it converts a column. The values are kept if that
+     * could orphan a row, needs a setting that the change does not record, or would not match a MariaDB replica.
+     */
+    private static boolean recomputesStoredColumns(
+            Table table, Table target, CatalogEditor editor, DefinitionContext context) {
+        List<Column> generatedColumns =
+                target.getColumns().stream().filter(Column::isGenerated).toList();
+        return context.transactions().manager().getClusterVersion() >= VersionRange.VERSION_4
+                && !context.session().isFromSource()
+                && !(editor.hasBinaryLog() && DefinitionContext.logsForMariaDb(editor))
+                && TableAlteration.convertsValues(table.getColumns(), target.getColumns())
+                && generatedColumns.stream()
+                        .anyMatch(column -> column.source().kind() == ValueSource.Kind.GENERATED_STORED
+                                && SessionDependencies.dependsOnTimeZone(column, target))
+                && generatedColumns.stream()
+                        .allMatch(column ->
+                                SessionDependencies.findSettings(column).isEmpty())
+                && target.getForeignKeys().isEmpty()
+                && editor.getOriginalCatalog().getIncomingForeignKeys(table).isEmpty();
     }
 
     /** INSTANT demands that no row is visited, and INPLACE that no value is converted. */

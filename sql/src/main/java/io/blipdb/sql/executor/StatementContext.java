@@ -102,6 +102,11 @@ public interface StatementContext extends EvaluationContext {
     /** Runs {@code action}, which completes the pending change of {@code table}, under a lock like that of LOCK TABLES. */
     void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action);
 
+    /** Returns whether the statement comes from a followed source, whose time zone may be unknown. */
+    default boolean isFromSource() {
+        return false;
+    }
+
     /** Extends a WRITE lock of this session on {@code oldName} to the name that the table is about to get. */
     void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName);
 

@@ -564,6 +564,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public boolean isFromSource() {
+        return session.getClient() instanceof InternalSession;
+    }
+
+    @Override
     public void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName) {
         Duration timeout = Duration.ofSeconds(state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
         if (!getTableLocks().lockNewName(oldName, newName, timeout, this::sleepInterruptibly)) {

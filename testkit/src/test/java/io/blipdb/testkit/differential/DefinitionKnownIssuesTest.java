@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,8 +32,7 @@ class DefinitionKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"(note TEXT CHARSET missing)", "(note TEXT DEFAULT 'x')"})
+    @ValueSource(strings = {"(note TEXT CHARSET missing)", "(note TEXT DEFAULT 'x')"})
     @ExpectedFailure(
             issue = "invalid_ddl_commits_unlike_mysql",
             message = "MySQL: (error \\d+) \\[[01]], BlipDB: \\1 \\[[01]]")

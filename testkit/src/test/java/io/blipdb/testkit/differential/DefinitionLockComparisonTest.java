@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the locks and implicit commits of DDL with those of a real MySQL 8.4. */
+/** Compares the locks, implicit commits and session settings of DDL with those of a real MySQL 8.4. */
 @Timeout(300)
 class DefinitionLockComparisonTest {
     @AutoClose
@@ -87,7 +87,17 @@ class DefinitionLockComparisonTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SELECT NOW(9)", "SELECT DATE'x'", "SELECT CAST(1 AS CHAR(99999999999))", "(price DECIMAL(70))", "(note VARCHAR(70000))", "(id INT NOT NULL DEFAULT NULL)", "(id INT ON UPDATE NOW())", "(id INT, CHECK (id > DATE'x'))", "LIKE ``"})
+            strings = {
+                "SELECT NOW(9)",
+                "SELECT DATE'x'",
+                "SELECT CAST(1 AS CHAR(99999999999))",
+                "(price DECIMAL(70))",
+                "(note VARCHAR(70000))",
+                "(id INT NOT NULL DEFAULT NULL)",
+                "(id INT ON UPDATE NOW())",
+                "(id INT, CHECK (id > DATE'x'))",
+                "LIKE ``"
+            })
     void invalidDefinitionCommitsImplicitlyAsInMySql(String definition) throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             var session = connector.openSession();
@@ -96,6 +106,17 @@ class DefinitionLockComparisonTest {
                             + definition);
             return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
         });
+    }
+
+    @Test
+    void tableCopyComputesAStoredColumnInTheTimeZoneOfItsSession() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (price INT, sold_at TIMESTAMP, sold_on DATE AS (DATE(sold_at)) STORED);
+                SET time_zone = '+00:00';
+                INSERT INTO sale (price, sold_at) VALUES (1, '2024-01-01 20:00:00');
+                SET time_zone = '+09:00';
+                ALTER TABLE sale MODIFY price DECIMAL(12, 2);
+                SELECT sold_on FROM sale""");
     }
 
     private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {

@@ -127,7 +127,7 @@ class SqlKnownIssuesTest {
                 SET time_zone = '+00:00';
                 INSERT INTO sale (price, sold_at) VALUES (1, '2024-01-01 20:00:00');
                 SET time_zone = '+09:00';
-                ALTER TABLE sale MODIFY price DECIMAL(12, 2);
+                ALTER TABLE sale MODIFY price BIGINT;
                 SELECT sold_on FROM sale""");
     }
 

@@ -129,6 +129,7 @@ final class CollationMigration {
                     groupId,
                     null,
                     null,
+                    null,
                     null);
             changingTables.add(
                     new Table(table.getDefinition().withMigrationFailure(null).withPendingChange(change)));

@@ -93,6 +93,11 @@ public final class RowConverter {
         return change != null && change.isMigration();
     }
 
+    private boolean recomputesStoredColumns() {
+        SchemaChange change = source.getPendingChange();
+        return change != null && Boolean.TRUE.equals(change.recomputesStoredColumns());
+    }
+
     /** Returns whether a replica will repeat the change from its statement. */
     private boolean isLogged() {
         SchemaChange change = source.getPendingChange();
@@ -260,6 +265,7 @@ public final class RowConverter {
                 ? isRebuild() && OutdatedValues.isRecomputedByMigration(column, source)
                 : isRebuild()
                         && (isVirtual
+                                || (column.isGenerated() && recomputesStoredColumns())
                                 || ((column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column)));
         Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, changes.getMissingValue(column));

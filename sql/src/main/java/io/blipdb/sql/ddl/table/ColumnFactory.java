@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.table;
 
-import io.blipdb.sql.error.ParsePhaseException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.StoredValues;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;

@@ -76,7 +76,10 @@ public final class ParsePhaseChecks {
             StoredExpression value = column.defaultValue();
             checkLiterals(value);
             checkLiterals(column.generatedAs());
-            if (value != null && !column.expressionDefault() && !column.autoIncrement() && column.generatedAs() == null) {
+            if (value != null
+                    && !column.expressionDefault()
+                    && !column.autoIncrement()
+                    && column.generatedAs() == null) {
                 ColumnFactory.checkDefaultKeyword(value, column.name(), type, !Boolean.FALSE.equals(column.nullable()));
             }
         }

@@ -1,8 +1,8 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.error.ParsePhaseException;
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -26,7 +26,9 @@ public final class ImplicitCommitException extends SqlException {
 
     /** Returns the planning {@code error} of {@code syntax}, as an instance of this class if a commit precedes it. */
     static SqlException classifyError(SqlException error, Statement syntax) {
-        return commitsImplicitly(syntax) && !precedesCommit(error) ? new ImplicitCommitException(error, syntax instanceof SessionStatement.LockTables) : error;
+        return commitsImplicitly(syntax) && !precedesCommit(error)
+                ? new ImplicitCommitException(error, syntax instanceof SessionStatement.LockTables)
+                : error;
     }
 
     private static boolean commitsImplicitly(Statement syntax) {

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.ddl.table.ParsePhaseChecks;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -10,6 +9,7 @@ import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.ddl.table.ParsePhaseChecks;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.AnalyzedQueryStatement;
 import io.blipdb.sql.executor.ExecutableStatement;

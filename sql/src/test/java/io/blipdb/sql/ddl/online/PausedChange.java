@@ -61,6 +61,7 @@ final class PausedChange {
                     null,
                     null,
                     clusterId,
+                    null,
                     null);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")
