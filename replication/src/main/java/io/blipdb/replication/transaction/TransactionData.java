@@ -88,7 +88,10 @@ final class TransactionData implements TransactionLocks.Statement {
             @Nullable AccessKind kind,
             LockWaitPolicy policy,
             boolean awaitsInserts) {
-        locks.getClaims().skipsLockedRows |= policy == LockWaitPolicy.SKIP_LOCKED;
+        if (policy == LockWaitPolicy.SKIP_LOCKED) {
+            locks.preferLatestSnapshot();
+            locks.getClaims().skipsLockedRows = true;
+        }
         reserveReadMemory();
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
             updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));

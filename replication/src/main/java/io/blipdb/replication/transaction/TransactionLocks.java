@@ -105,6 +105,7 @@ final class TransactionLocks {
     private int staleExecutionCount;
     private int insertWaitCount;
     private boolean hasAwaitedParents;
+    private boolean hasTriedAdvance;
     private long statementStartSeqno;
 
     TransactionLocks(
@@ -135,6 +136,7 @@ final class TransactionLocks {
         staleExecutionCount = 0;
         insertWaitCount = 0;
         hasAwaitedParents = false;
+        hasTriedAdvance = false;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
 
@@ -215,7 +217,20 @@ final class TransactionLocks {
         return services.appliedState().getClusterVersion() >= VersionRange.VERSION_4;
     }
 
+    /** Precedes a scan that no validation covers. Once per statement, it moves the snapshot if earlier reads permit that. */
+    void preferLatestSnapshot() {
+        if (hasTriedAdvance || !hasEarlierSnapshot || !restartAllowed || settings.ignoresOpenInserts()) {
+            return;
+        }
+        hasTriedAdvance = true;
+        if (!snapshot.isLatest() && snapshot.canAdvance(statement.getEarlierAccesses())) {
+            hasEarlierSnapshot = false;
+            throw statement.restartOnLatestSnapshot();
+        }
+    }
+
     RowReservation beginReservation(long rowCount, AccessKind kind) {
+        preferLatestSnapshot();
         claims.skipsLockedRows = true;
         return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
     }

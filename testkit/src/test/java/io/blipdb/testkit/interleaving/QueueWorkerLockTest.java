@@ -131,6 +131,19 @@ class QueueWorkerLockTest {
         assertThat(cluster.executeStatement(worker, query).listKeys()).containsExactly("4");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE-READ", "SERIALIZABLE"})
+    void skipLockedSeesAJobAfterTheSnapshot(String isolationLevel) {
+        String query = LOCKING_READ + " SKIP LOCKED";
+        SimulatedConnection worker = beginTransaction(0, isolationLevel);
+        cluster.executeStatement(worker, "SELECT done FROM job WHERE id = 9");
+        cluster.executeScript(beginTransaction(1), "INSERT INTO job VALUES (4, 0); COMMIT");
+
+        assertThat(cluster.executeStatement(worker, query).listKeys()).containsExactly("4");
+        assertThat(cluster.executeStatement(beginTransaction(2), query).listKeys())
+                .containsExactly("5");
+    }
+
     @Test
     void restartKeepsLocksOfEarlierStatement() {
         SimulatedConnection holder = beginTransaction(0);
