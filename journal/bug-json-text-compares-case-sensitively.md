@@ -12,4 +12,4 @@
 
 **Tests.** The script `coercible-text.sql` of `DifferentialTest`.
 
-**Cost.** A generated column that makes such a comparison keeps its old values until it is added again.
+**Cost.** An existing generated column [keeps the old rule](bug-upgrade-changes-generated-time.md).

@@ -9,6 +9,6 @@ update of another column removed the zeros. `BIT` columns and virtual columns di
 
 **Fix.** That fix is undone for generated columns. No format changes.
 
-**Still open.** `generated_text_keeps_display_format`: MySQL stores `65`. Changing that needs a version in each column's definition.
+That left `generated_text_keeps_display_format`: MySQL stores `65`. [A version in each column's definition](bug-upgrade-changes-generated-time.md) has fixed it.
 
-**Tests.** `GeneratedTextTest` and `DefinitionKnownIssuesTest.generatedTextHasTheDigitsOfItsNumber`.
+**Tests.** `GeneratedTextTest`.

@@ -1,4 +1,4 @@
-# An upgrade changes a generated time (open)
+# An upgrade changes a generated time
 
 **Found by** an independent test of [the same fix for text](bug-upgrade-changes-generated-text.md).
 
@@ -7,6 +7,13 @@ accepted, and an update of another column changes the time. Stored and virtual c
 
 **Cause.** [The conversion of a BIT by its number](bug-alter-table-leads.md) also applies to existing definitions.
 
-**Open.** No fix was tried. It needs a version in each column's definition. The conversion stays, because it gives MySQL's value in `ALTER TABLE`, in writes and in new definitions.
+**Elsewhere.** 6,840 generated values, over 19 operand types, 15 column types and 35 expressions, were compared on real nodes of release 0.2.0 and 994e8c46.
+Seven differed: three of this conversion, and four that [compare JSON text with a column](bug-json-text-compares-case-sensitively.md).
 
-**Test.** `UpgradeKnownIssuesTest.generatedTimeOfAnEarlierDefinitionKeepsItsValue`.
+**Fix.** A generated column's record says whether its values were first computed at cluster version 4. Without that mark it keeps both rules of release 0.2.0, also
+while that release still writes the table, and through every `ALTER TABLE` that keeps its values. A marked column gets MySQL's results, which also fixes
+[`generated_text_keeps_display_format`](bug-upgrade-changes-generated-text.md). Recomputing old columns was rejected: an upgrade must not change a stored value.
+
+**Tests.** `GeneratedTextTest`. It asserted the old format for every column, and now asserts it for columns of version 3.
+
+**Cost.** One optional field in the catalog. Queries do not use an unmarked functional index that has JSON text and a second column reference, until it is created again.

@@ -1,4 +1,4 @@
-# An upgrade changes a generated timestamp (open)
+# An upgrade changes a generated timestamp
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,6 +7,8 @@ After the upgrade, a second row with that text is accepted. Without an upgrade, 
 
 **Cause.** [The fix for the repeated hour](bug-timestamp-shifts-in-repeated-hour.md), in `LocalTimes.toInstant`, also applies to existing definitions.
 
-**Open.** No fix was tried. Like [the generated time](bug-upgrade-changes-generated-time.md), it needs a version in each column's definition, or a migration of the stored values.
+**Fix.** A column [from before cluster version 4](bug-upgrade-changes-generated-time.md) keeps taking the first occurrence.
 
-**Test.** `OperatorKnownIssuesTest.generatedTimestampOfAnEarlierDefinitionKeepsItsValue`. It creates its table with this release, since definitions do not record theirs. A fix must give it a definition of 0.2.0.
+**Test.** `GeneratedTextTest.onlyAnEarlierColumnIgnoresTheOffsetOfARepeatedTime`.
+
+**Cost.** None beyond that of the column's version.

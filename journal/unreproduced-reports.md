@@ -58,7 +58,6 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 
 - A pending `ALTER TABLE ... RENAME` may publish a name that another session has locked.
 - `fitToCapacity` may drop the locks of unique keys when requests race at half of the lock table's capacity.
-- A generated column that [compares JSON text with a column](bug-json-text-compares-case-sensitively.md) keeps the values of an earlier release, like the stored `UPPER` of the README.
 - A view that a view of release 0.1.0 reads is [bound by the old rule](bug-old-view-with-binary-literal-fails.md) for binary literals.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
 - Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.

@@ -77,6 +77,15 @@ public record Column(
                 || source.kind() == ValueSource.Kind.GENERATED_STORED;
     }
 
+    /**
+     * Returns whether release 0.2.0 may have stored values of this generated column. New values must agree with those,
+     * so BIT and ZEROFILL values are assigned as displayed, a repeated local time is its first occurrence, and
+     * JSON text keeps its binary collation.
+     */
+    public boolean usesVersion3Rules() {
+        return isGenerated() && !Boolean.TRUE.equals(source.hasCurrentRules());
+    }
+
     /** Returns the literal default as a stored value, or null if the source is of another kind. */
     public @Nullable Object decodeConstantDefault() {
         return StoredValues.decodeValue(type, source.encodedConstant());

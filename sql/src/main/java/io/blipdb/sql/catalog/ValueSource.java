@@ -1,5 +1,6 @@
 package io.blipdb.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expression SQL text, for EXPRESSION and the generated kinds
  * @param encodedConstant for CONSTANT; see {@link Column#decodeConstantDefault()}
+ * @param hasCurrentRules true if the values of a generated column were first computed at cluster version 4; see {@link
+ *     Column#usesVersion3Rules()}
  */
-public record ValueSource(Kind kind, @Nullable String expression, byte @Nullable [] encodedConstant) {
+public record ValueSource(
+        Kind kind,
+        @Nullable String expression,
+        byte @Nullable [] encodedConstant,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasCurrentRules) {
     public static final ValueSource NONE = new ValueSource(Kind.NONE, null, null);
     public static final ValueSource AUTO_INCREMENT = new ValueSource(Kind.AUTO_INCREMENT, null, null);
+
+    public ValueSource(Kind kind, @Nullable String expression, byte @Nullable [] encodedConstant) {
+        this(kind, expression, encodedConstant, null);
+    }
 
     /** The mutually exclusive sources. */
     public enum Kind {
@@ -47,5 +58,9 @@ public record ValueSource(Kind kind, @Nullable String expression, byte @Nullable
 
     public static ValueSource ofExpression(Kind kind, String expression) {
         return new ValueSource(kind, expression, null);
+    }
+
+    public ValueSource withCurrentRules(boolean isCurrent) {
+        return new ValueSource(kind, expression, encodedConstant, isCurrent ? true : null);
     }
 }

@@ -108,8 +108,7 @@ final class AlterTableStatement {
     private static SchemaChange createChange(
             SchemaStatement.AlterTable statement, Table table, CatalogEditor editor, DefinitionContext context) {
         StatementContext session = context.session();
-        Table target = TableAlteration.applyActions(table, statement.actions(), session)
-                .build(table, editor::allocateId);
+        Table target = editor.buildTable(TableAlteration.applyActions(table, statement.actions(), session), table);
         TableAlteration.rejectImplicitZeroDates(table, target, () -> editor.hasRows(table), session);
         if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
             requireDefaultSettings(target, session);

@@ -60,7 +60,7 @@ final class TableStatements {
         TableDraft draft = new TableDraft(
                 name, editor.getOriginalCatalog().getDatabase(name.database()).collation());
         draft.addDefinition(statement, selectedColumns, context.session());
-        return draft.build(null, editor::allocateId);
+        return editor.buildTable(draft, null);
     }
 
     static void createTableLike(
@@ -77,7 +77,7 @@ final class TableStatements {
                     ? temporarySource
                     : editor.getOriginalCatalog()
                             .getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
-            Table table = TableDraft.copyOf(source, name).build(null, editor::allocateId);
+            Table table = editor.buildTable(TableDraft.copyOf(source, name), null);
             if (temporarySource != null) {
                 logDefinition(editor, table, statement.ifExists(), context);
             }
@@ -119,7 +119,7 @@ final class TableStatements {
         storeNewTable(name, statement.ifExists(), context, editor -> {
             TableDraft draft = new TableDraft(name, Collation.DEFAULT);
             draft.addDefinition(SequenceState.TABLE_DEFINITION, List.of(), context.session());
-            Table table = draft.build(null, editor::allocateId);
+            Table table = editor.buildTable(draft, null);
             state.writeRow(table, HiddenRowId.generate(), editor.getTransaction());
             return table;
         });
@@ -159,7 +159,7 @@ final class TableStatements {
                     throw new SqlException(ErrorCode.TRUNCATE_ILLEGAL_FK, key.formatForError());
                 }
             }
-            editor.putTable(TableDraft.of(table).build(null, editor::allocateId));
+            editor.putTable(editor.buildTable(TableDraft.of(table), null));
         });
     }
 

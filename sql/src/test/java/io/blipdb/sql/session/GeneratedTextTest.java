@@ -2,32 +2,112 @@ package io.blipdb.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
-import org.junit.jupiter.api.AutoClose;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Generated values must equal those that release 0.2.0 has stored in rows and indexes. */
+/** A generated column that release 0.2.0 may have written keeps that release's values, and a later one gets MySQL's. */
 class GeneratedTextTest {
-    @AutoClose
-    private final TestDatabase database = new TestDatabase();
+    private static final int DUPLICATE_KEY = 1062;
 
-    private final TestConnection client = database.connect();
+    private final TestDatabase database = new TestDatabase();
+    private volatile int clusterVersion = VersionRange.VERSION_3;
+    private SqlEngine engine;
+    private TestConnection client;
+
+    @BeforeEach
+    void startEngine(@TempDir Path directory) {
+        database.getEngine().close();
+        engine = new SqlEngine(
+                database.overrideManager(Map.of("getClusterVersion", () -> clusterVersion)),
+                new SqlEngineOptions("upgraded", "", 2, Duration.ofMinutes(1), directory),
+                Map::of);
+        client = new TestConnection(engine);
+        client.logIn("root", "", "test");
+    }
+
+    @AfterEach
+    void stopEngine() {
+        client.close();
+        engine.close();
+        database.close();
+    }
 
     @ParameterizedTest
     @CsvSource({
-        "INT(4) ZEROFILL, STORED, 0065",
-        "INT(4) ZEROFILL, VIRTUAL, 0065",
-        "BIT(8), STORED, A",
-        "BIT(8), VIRTUAL, A"
+        "INT(4) ZEROFILL, VARCHAR(9), STORED, 0049, 49",
+        "INT(4) ZEROFILL, VARCHAR(9), VIRTUAL, 0049, 49",
+        "BIT(8), VARCHAR(9), STORED, 1, 49",
+        "BIT(8), VARCHAR(9), VIRTUAL, 1, 49",
+        "BIT(8), TIME, STORED, 00:00:01, 00:00:49",
+        "BIT(8), TIME, VIRTUAL, 00:00:01, 00:00:49"
     })
-    void generatedColumnKeepsTheDisplayFormat(String type, String storage, String expected) {
-        String definition = "VARCHAR(9) AS (code) " + storage;
-        client.execute("CREATE TABLE seat (code " + type + ", label " + definition + ")");
-        client.execute("INSERT INTO seat (code) VALUES (65); ALTER TABLE seat ADD added_label " + definition);
+    void onlyAnEarlierColumnKeepsTheDisplayFormat(
+            String codeType, String labelType, String storage, String earlierValue, String currentValue) {
+        String definition = labelType + " AS (code) " + storage;
+        client.execute("CREATE TABLE seat (price INT, code " + codeType + ", label " + definition + " UNIQUE)");
+        client.execute("INSERT INTO seat (code) VALUES (49); ALTER TABLE seat ADD added_label " + definition);
+        assertThat(client.queryRow("SELECT label FROM seat")).isEqualTo(earlierValue);
 
-        assertThat(client.queryRow("SELECT label FROM seat")).isEqualTo(expected);
-        assertThat(client.queryRow("SELECT added_label FROM seat")).isEqualTo(expected);
+        clusterVersion = VersionRange.VERSION_4;
+        client.execute("ALTER TABLE seat MODIFY label " + definition + " COMMENT 'kept', ADD new_label " + definition);
+        assertThat(client.queryRow("SELECT new_label FROM seat")).isEqualTo(currentValue);
+        client.execute("RENAME TABLE seat TO hall_seat; UPDATE hall_seat SET price = 1");
+
+        assertThat(client.queryRow("SELECT label FROM hall_seat")).isEqualTo(earlierValue);
+        assertThat(client.queryRow("SELECT added_label FROM hall_seat")).isEqualTo(earlierValue);
+        assertThat(client.queryRow("SELECT new_label FROM hall_seat")).isEqualTo(currentValue);
+        assertThat(client.getErrorNumber("INSERT INTO hall_seat (code) VALUES (49)"))
+                .isEqualTo(DUPLICATE_KEY);
+    }
+
+    @Test
+    void onlyAnEarlierColumnIgnoresTheOffsetOfARepeatedTime() {
+        String insert = "INSERT INTO slot (label) VALUES ('2024-10-27 02:30:00+01:00')";
+        client.execute("SET time_zone = 'Europe/Berlin'");
+        client.execute("CREATE TABLE slot (label VARCHAR(30), old_time TIMESTAMP AS (label) STORED UNIQUE); " + insert);
+
+        clusterVersion = VersionRange.VERSION_4;
+        client.execute("ALTER TABLE slot ADD new_time TIMESTAMP AS (label) STORED");
+
+        assertThat(client.queryRow("SELECT UNIX_TIMESTAMP(old_time), UNIX_TIMESTAMP(new_time) FROM slot"))
+                .isEqualTo("1729989000|1729992600");
+        assertThat(client.getErrorNumber(insert)).isEqualTo(DUPLICATE_KEY);
+    }
+
+    @Test
+    void onlyAnEarlierColumnComparesJsonTextExactly() {
+        String insert = "INSERT INTO sale (name, details) VALUES ('ann', '{\"name\": \"ANN\"}')";
+        String comparison = "(details->>'$.name' = name)";
+        client.execute("CREATE TABLE sale (name VARCHAR(9), details JSON, is_equal INT AS " + comparison
+                + " STORED UNIQUE); " + insert);
+
+        clusterVersion = VersionRange.VERSION_4;
+        client.execute("ALTER TABLE sale ADD is_equal_now INT AS " + comparison);
+
+        assertThat(client.queryRow("SELECT CONCAT(is_equal, is_equal_now) FROM sale"))
+                .isEqualTo("01");
+        assertThat(client.getErrorNumber(insert)).isEqualTo(DUPLICATE_KEY);
+    }
+
+    @Test
+    void queryDoesNotReadAnIndexOfEarlierComparisons() {
+        String expression = "STRCMP(details->>'$.name', name)";
+        client.execute("CREATE TABLE sale (name VARCHAR(9), details JSON, KEY is_equal ((" + expression + ")))");
+        client.execute("INSERT INTO sale VALUES ('ann', '{\"name\": \"ANN\"}')");
+
+        clusterVersion = VersionRange.VERSION_4;
+
+        assertThat(client.queryRow("SELECT COUNT(*) FROM sale FORCE INDEX (is_equal) WHERE " + expression + " = 0"))
+                .isEqualTo("1");
     }
 }

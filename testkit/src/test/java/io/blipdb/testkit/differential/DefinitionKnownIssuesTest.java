@@ -22,16 +22,6 @@ class DefinitionKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"BIT(8)", "INT(4) ZEROFILL"})
-    @ExpectedFailure(issue = "generated_text_keeps_display_format", message = "MySQL: \\[65], BlipDB: \\[(A|0065)]")
-    void generatedTextHasTheDigitsOfItsNumber(String type) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (code %s, label VARCHAR(9) AS (code));
-                INSERT INTO seat (code) VALUES (65);
-                SELECT label FROM seat""".formatted(type));
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"(note TEXT CHARSET missing)", "(note TEXT DEFAULT 'x')"})
     @ExpectedFailure(
             issue = "invalid_ddl_commits_unlike_mysql",

@@ -133,18 +133,6 @@ class UpgradeKnownIssuesTest {
                 .isZero();
     }
 
-    /** Release 0.2.0 reads the BIT value 49 as the text "1", and has stored and indexed that result. */
-    @Test
-    @ExpectedFailure(issue = "upgrade_changes_generated_time", message = "the generated time.*00:00:49")
-    void generatedTimeOfAnEarlierDefinitionKeepsItsValue() {
-        Response durations = cluster.executeScript(first, """
-                CREATE TABLE shop.slot (code BIT(8), duration TIME AS (code) STORED UNIQUE);
-                INSERT INTO shop.slot (code) VALUES (49);
-                SELECT CONCAT(duration) FROM shop.slot""");
-
-        assertThat(durations.listKeys()).as("the generated time").containsExactly("00:00:01");
-    }
-
     /** Stores a parent row and its child at cluster version 1, and returns once their tables are migrated. */
     private void migrateArtist() {
         cluster.executeScript(first, """

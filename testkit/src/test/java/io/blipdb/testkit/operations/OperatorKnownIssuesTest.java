@@ -1,9 +1,6 @@
 package io.blipdb.testkit.operations;
 
-import static io.blipdb.testkit.operations.Operator.executeScript;
-import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.blipdb.server.config.ConfigGenerator;
@@ -15,7 +12,6 @@ import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -46,26 +42,6 @@ class OperatorKnownIssuesTest {
             Operator.waitForLogMessage(node, "The disk is full");
 
             runBlipDb(0, "node", "reset-root-password", Operator.formatConfigOption(node));
-        }
-    }
-
-    /** Release 0.2.0 takes the first occurrence of a repeated time, and has stored and indexed that result. */
-    @Test
-    @ExpectedFailure(issue = "upgrade_changes_generated_timestamp", message = "the generated timestamp.*1729992600")
-    void generatedTimestampOfAnEarlierDefinitionKeepsItsValue() throws Exception {
-        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
-            cluster.start();
-            try (Connection connection = Operator.openConnection(cluster.getNode("node1"))) {
-                executeScript(connection, """
-                        SET time_zone = 'Europe/Berlin';
-                        CREATE DATABASE shop;
-                        CREATE TABLE shop.slot (label VARCHAR(30), start_time TIMESTAMP AS (label) STORED UNIQUE);
-                        INSERT INTO shop.slot (label) VALUES ('2024-10-27 02:30:00+01:00')""");
-
-                assertThat(executeSql(connection, "SELECT UNIX_TIMESTAMP(start_time) FROM shop.slot"))
-                        .as("the generated timestamp")
-                        .containsExactly("1729989000");
-            }
         }
     }
 

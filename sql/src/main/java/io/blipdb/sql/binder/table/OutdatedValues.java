@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.function.json.JsonText;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.CollationVersion;
@@ -37,6 +38,25 @@ public final class OutdatedValues {
         return !(type.isString() && isUnchangedText(node, table))
                 && !(type.isInteger() && isUnchangedInteger(node, table))
                 && !(type.kind() == TypeKind.DATE && isFieldOfDate(node, "date", table));
+    }
+
+    /**
+     * Returns whether a query can compute another value from the expression of {@code column} than the column holds. By
+     * the rules of version 3, JSON text does not yield to the collation of a second column.
+     */
+    public static boolean mayDifferFromQuery(Column column) {
+        if (!column.usesVersion3Rules()) {
+            return false;
+        }
+        List<ExpressionNode> nodes =
+                TableExpressions.listNodes(requireNonNull(column.source().expression()));
+        return nodes.stream()
+                                .filter(ExpressionNode.ColumnReference.class::isInstance)
+                                .count()
+                        > 1
+                && nodes.stream()
+                        .anyMatch(node ->
+                                node instanceof ExpressionNode.FunctionCall call && JsonText.isResultOf(call.name()));
     }
 
     /**

@@ -12,6 +12,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.function.json.JsonText;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
@@ -19,8 +20,10 @@ import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.Collation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of a table definition to rows of that table, independently of any session. */
@@ -28,8 +31,7 @@ public final class TableExpressions {
     private TableExpressions() {}
 
     public static Expression bindText(String text, List<Column> columns) {
-        return bindText(
-                text, node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null);
+        return bindText(text, createScope(columns));
     }
 
     /** Release 0.1.0 accepted binary literals that are not valid text, and its tables must stay usable. */
@@ -37,6 +39,17 @@ public final class TableExpressions {
         ExpressionNode root = SqlParser.parseExpression(text);
         return Coercions.bindReplacingInvalidText(
                 () -> new ExpressionBinder(new SessionlessBindingContext(), scope).bind(root));
+    }
+
+    /** Binds the expression of {@code column}, which is generated or has a computed default. */
+    public static Expression bindSource(Column column, List<Column> columns) {
+        return bindSource(column, createScope(columns));
+    }
+
+    public static Expression bindSource(Column column, Scope scope) {
+        Supplier<Expression> binding =
+                () -> bindText(Objects.requireNonNull(column.source().expression()), scope);
+        return column.usesVersion3Rules() ? JsonText.bindWithInheritedCoercibility(binding) : binding.get();
     }
 
     /** Returns the case-insensitive set of the columns that the expression {@code text} refers to. */
@@ -74,6 +87,10 @@ public final class TableExpressions {
                 ? bindColumn(column.name(), columns)
                 : DefinerFunctions.bindCall(node, definer);
         return new ExpressionBinder(new SessionlessBindingContext(), scope, literalCollation).bind(root);
+    }
+
+    private static Scope createScope(List<Column> columns) {
+        return node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null;
     }
 
     private static Expression bindColumn(String name, List<Column> columns) {

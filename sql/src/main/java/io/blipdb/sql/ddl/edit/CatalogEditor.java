@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.LockMode;
@@ -24,6 +25,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.table.Identifiers;
+import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
@@ -54,12 +56,14 @@ public final class CatalogEditor {
     private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
     private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
     private final boolean hasReachedVersion3;
+    private final boolean hasReachedVersion4;
     private int nextId;
     private long addedBytes;
     private @Nullable LoggedStatement loggedStatement;
 
-    CatalogEditor(Transaction transaction, Catalog catalog, boolean hasReachedVersion3) {
-        this.hasReachedVersion3 = hasReachedVersion3;
+    CatalogEditor(Transaction transaction, Catalog catalog, int clusterVersion) {
+        this.hasReachedVersion3 = clusterVersion >= VersionRange.VERSION_3;
+        this.hasReachedVersion4 = clusterVersion >= VersionRange.VERSION_4;
         this.transaction = transaction;
         this.catalog = catalog;
         byte[] storedId = transaction.get(CatalogKeys.encodeNextIdKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
@@ -200,6 +204,11 @@ public final class CatalogEditor {
 
     public Accounts getAccounts() {
         return new Accounts(accounts.values());
+    }
+
+    /** Builds {@code draft}, which alters {@code source} unless that is null, by rules that all members know. */
+    public Table buildTable(TableDraft draft, @Nullable Table source) {
+        return draft.build(source, this::allocateId, hasReachedVersion4);
     }
 
     public void putAccount(Account account) {

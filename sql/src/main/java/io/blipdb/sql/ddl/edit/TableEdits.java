@@ -131,7 +131,7 @@ public final class TableEdits {
         draft.setName(newName);
         draft.replaceForeignKeys(redirect);
         editor.removeTable(oldName);
-        storeTable(draft.build(table, editor::allocateId));
+        storeTable(editor.buildTable(draft, table));
         adoptedLinks.forEach(ForeignKeyLink::checkCollations);
     }
 
@@ -163,7 +163,7 @@ public final class TableEdits {
                     && !child.getForeignKeys().stream().map(replace).toList().equals(child.getForeignKeys())) {
                 TableDraft draft = TableDraft.of(child);
                 draft.replaceForeignKeys(replace);
-                children.add(draft.build(child, editor::allocateId));
+                children.add(editor.buildTable(draft, child));
             }
         }
         return children;

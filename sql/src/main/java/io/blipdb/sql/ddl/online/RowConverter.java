@@ -252,7 +252,8 @@ public final class RowConverter {
     }
 
     private @Nullable Object assignValue(Column column, @Nullable Object value, SqlType type) {
-        return new ColumnAssigner(column.name(), column.type(), column.isGenerated()).assign(value, type, 1, context);
+        return new ColumnAssigner(column.name(), column.type(), column.usesVersion3Rules())
+                .assign(value, type, 1, context);
     }
 
     private ColumnMapping createMapping(int position, ColumnChanges changes) {
@@ -267,7 +268,8 @@ public final class RowConverter {
                         && (isVirtual
                                 || (column.isGenerated() && recomputesStoredColumns())
                                 || ((column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column)));
-        Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
+        Expression expression =
+                text != null && computed ? TableExpressions.bindSource(column, target.getColumns()) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, changes.getMissingValue(column));
     }
 

@@ -145,12 +145,18 @@ public final class TableDraft {
         }
     }
 
+    /** Returns a validated table that no node of an earlier release writes. */
+    public Table build(@Nullable Table source, IntSupplier idAllocator) {
+        return build(source, idAllocator, true);
+    }
+
     /**
      * Returns the validated table.
      *
      * @param source the table being altered, whose keyspaces are kept where their contents stay valid, or null
+     * @param hasCurrentRules whether all writers know the rules of cluster version 4 for generated columns
      */
-    public Table build(@Nullable Table source, IntSupplier idAllocator) {
+    public Table build(@Nullable Table source, IntSupplier idAllocator, boolean hasCurrentRules) {
         Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
         checkColumns();
         columns.replaceAll(column -> ColumnFactory.qualifySequence(column, name.database()));
@@ -160,6 +166,7 @@ public final class TableDraft {
         if (source != null) {
             columns.replaceAll(column -> StorageAssignment.assignMissingValue(source, column));
         }
+        assignRules(source, hasCurrentRules);
         List<Index> indexes = IndexRules.resolveIndexes(constraints.indexes, columns);
         constraints.renameColumns(column -> columns.get(Identifiers.findByName(columns, Column::name, column))
                 .name());
@@ -212,6 +219,19 @@ public final class TableDraft {
 
     private void addColumn(Column column) {
         columns.add(column.withSlot(allocateSlot(), null));
+    }
+
+    /** A generated column that keeps its stored values also keeps the rules that computed them. */
+    private void assignRules(@Nullable Table source, boolean hasCurrentRules) {
+        ColumnChanges changes = source == null ? null : new ColumnChanges(source, List.copyOf(columns));
+        columns.replaceAll(column -> {
+            if (!column.isGenerated()) {
+                return column;
+            }
+            Column oldColumn = changes == null ? null : changes.findUnchangedColumn(column);
+            return column.withSource(column.source()
+                    .withCurrentRules(oldColumn == null ? hasCurrentRules : !oldColumn.usesVersion3Rules()));
+        });
     }
 
     private void checkColumns() {

@@ -2,7 +2,6 @@ package io.blipdb.sql.function.json;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -39,8 +38,7 @@ public final class JsonConstruction {
         registry.define(
                 "json_pretty",
                 1,
-                call -> Derivation.of(SqlType.JSON_TEXT)
-                        .withCoercibility(Coercibility.LITERAL)
+                call -> JsonText.deriveResult(SqlType.JSON_TEXT)
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> JsonWriter.formatPretty(document)));
         registry.define(
                 "json_quote",
@@ -129,7 +127,7 @@ public final class JsonConstruction {
         if (call.getType(0).isNumeric() || call.getType(0).isTemporal()) {
             throw new SqlException(ErrorCode.INCORRECT_TYPE, 1, call.name());
         }
-        return Derivation.of(SqlType.ofString(length, Collation.UTF8MB4_BIN)).withCoercibility(Coercibility.LITERAL);
+        return JsonText.deriveResult(SqlType.ofString(length, Collation.UTF8MB4_BIN));
     }
 
     private static String requireText(Object value, Call call) {

@@ -43,14 +43,14 @@ final class VirtualColumns {
         Scope scope = node -> node instanceof ExpressionNode.ColumnReference reference
                 ? columnBinder.apply(new TableColumn(column.table(), table.findColumnPosition(reference.name())))
                 : null;
-        Expression value =
-                TableExpressions.bindText(requireNonNull(definition.source().expression()), scope);
+        Expression value = TableExpressions.bindSource(definition, scope);
         // The primary key is NULL only in the rows that an outer join adds, where the column is NULL too.
         TableColumn keyColumn = new TableColumn(
                 column.table(), table.getPrimaryIndex().getColumnPositions().getFirst());
         keyColumn.markRead();
         Expression key = keyColumn.toValue();
-        ColumnAssigner assigner = new ColumnAssigner(definition.name(), definition.type(), definition.isGenerated());
+        ColumnAssigner assigner =
+                new ColumnAssigner(definition.name(), definition.type(), definition.usesVersion3Rules());
         return Derivation.of(definition.type())
                 .withNullable(column.toValue().nullable())
                 .withCoercibility(Coercibility.IMPLICIT)

@@ -6,14 +6,16 @@ import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts values for storage in one column. Immutable. NULL passes through: NOT NULL is the caller's check.
  *
- * @param isGenerated keeps the display format of BIT and ZEROFILL values, which earlier releases have stored and indexed
+ * @param usesVersion3Rules assigns BIT and ZEROFILL values as they are displayed, and a repeated local time as its first
+ *     occurrence, like release 0.2.0
  */
-public record ColumnAssigner(String columnName, SqlType type, boolean isGenerated) {
+public record ColumnAssigner(String columnName, SqlType type, boolean usesVersion3Rules) {
     public ColumnAssigner(String columnName, SqlType type) {
         this(columnName, type, false);
     }
@@ -29,13 +31,13 @@ public record ColumnAssigner(String columnName, SqlType type, boolean isGenerate
             return value;
         }
         boolean takesDigits = switch (type.kind()) {
-            case CHAR, VARCHAR, BINARY, VARBINARY -> !isGenerated;
+            case CHAR, VARCHAR, BINARY, VARBINARY -> !usesVersion3Rules;
             default -> false;
         };
         if (takesDigits && source.zerofillWidth() != null && source.kind() != TypeKind.YEAR && !source.isUnpadded()) {
             return assign(value, source.withZerofillWidth(null), rowNumber, context);
         }
-        if (source.kind() == TypeKind.BIT && (type.isTemporal() || takesDigits)) {
+        if (source.kind() == TypeKind.BIT && ((type.isTemporal() && !usesVersion3Rules) || takesDigits)) {
             // Functions read a BIT value as text, but a column takes its number.
             return assign(value, SqlType.BIGINT_UNSIGNED, rowNumber, context);
         }
@@ -58,7 +60,14 @@ public record ColumnAssigner(String columnName, SqlType type, boolean isGenerate
             case ENUM -> StringAssignment.toEnumMember(assigned);
             case SET -> StringAssignment.toSetMembers(assigned);
             case JSON -> StringAssignment.toDocument(assigned);
-            case DATE, DATETIME, TIMESTAMP -> TemporalAssignment.toDate(assigned);
+            case DATE, DATETIME, TIMESTAMP -> {
+                Object stored = TemporalAssignment.toDate(assigned);
+                yield usesVersion3Rules && stored instanceof Instant instant && !(value instanceof Instant)
+                        ? instant.atZone(context.getTimeZone())
+                                .withEarlierOffsetAtOverlap()
+                                .toInstant()
+                        : stored;
+            }
             case TIME -> TemporalAssignment.toTime(assigned);
         };
     }
@@ -69,7 +78,7 @@ public record ColumnAssigner(String columnName, SqlType type, boolean isGenerate
      */
     public @Nullable Object assignWrittenValue(
             @Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
-        return type.kind() == TypeKind.TIME && !isGenerated && value instanceof String text
+        return type.kind() == TypeKind.TIME && value instanceof String text
                 ? assign(TemporalAssignment.normalizeTimeText(text), source, rowNumber, context)
                 : assign(value, source, rowNumber, context);
     }
