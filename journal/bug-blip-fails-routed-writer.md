@@ -1,14 +1,21 @@
-# A blip takes the locks of a routed transaction whose replay differs (open)
+# A blip took the locks of a routed transaction whose replay differed
 
 **Found by** an independent test of the core.
 
-**Symptom.** At `READ COMMITTED` or `REPEATABLE READ`, a routed transaction locks an order and reads a counter, which another session then changes. After a pause of its node for 0.5 s, a second client
-gets the order's lock, and the holder's next statement gets 1213. A direct connection commits. The same happens if another session holds `LOCK TABLES ... WRITE` on the counter's table.
+**Symptom.** At `READ COMMITTED` or `REPEATABLE READ`, a routed transaction locked an order and read a counter, which another session then changed. After a pause of its node for 0.5 s, a second client
+got the order's lock, and the holder's next statement got 1213. A direct connection commits. The same happened if another session held `LOCK TABLES ... WRITE` on the counter's table.
 
-**Cause.** `RoutedSession.onChannelFailing` probes only for a transaction that has only read. Any other leaves its node at once, and is rolled back if its replay differs.
-`TableLockWait` fails a replay that meets a table lock. A [third case](bug-move-changes-hidden-row-ids.md) is fixed.
+**Cause.** `RoutedSession.onChannelFailing` probed only for a transaction that had only read. Any other left its node at once, and was rolled back if its replay differed.
+[Hidden row ids](bug-move-changes-hidden-row-ids.md) were a third trigger.
 
-**Open.** No fix was tried. A probe for writers would have to replay without row locks, because taking them over ends the original transaction,
-and then take them over and validate its snapshot when it is promoted.
+**Fix.** From cluster version 4 every open transaction is probed. The copy sends no lock command: it counts the locks of the original as its own, and differs if it needs another.
+Its promotion takes the locks over and keeps its snapshot, so there is no second replay that could differ. After a differing probe the session stays, with three exceptions:
 
-**Test.** `RoutedLockKnownIssuesTest.holderOfARowLockCommitsAfterABlip`, expected to fail.
+- The original's locks are gone, for example by a `ROLLBACK` in flight.
+- The request in flight has committed. The router asks for that with a fence that leaves the stream open.
+- The channel has failed for 90% of `eviction_timeout`. The session then leaves with 1213, in time to keep its named locks.
+
+**Tests.** `LockHolderMoveTest`. `SessionMoveFaultTest.replayDiffersIfAnotherSessionHasTakenTheLock` expected 1213 after a blip, and now expects it after a crash.
+
+**Cost.** Such a transaction, and those that need its rows, wait for the end of the blip, or 9 s for a node that stays silent. The takeover follows the replay instead of preceding it.
+`READY` and `PROBED` have a further field and `Progress` a further flag, which release 0.2.0 ignores; its routers keep the bug.

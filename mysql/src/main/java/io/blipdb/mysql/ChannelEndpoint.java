@@ -276,7 +276,8 @@ final class ChannelEndpoint implements FrameListener {
                                 signer = new SettingsSigner(key, router.subject());
                                 ticketSigner = new SettingsSigner(key, "ticket for " + router.subject());
                                 silenceMillis = 0;
-                                sink.sendFrame(FrameType.READY, 0, body -> body.writeLong(id));
+                                long evictionTimeoutNanos = loop.getResources().engine().getEvictionTimeout().toNanos();
+sink.sendFrame(FrameType.READY, 0, body -> body.writeLong(id).writeLong(evictionTimeoutNanos));
                                 sendMembersIfChanged();
                             }
                         },

@@ -99,6 +99,7 @@ final class SessionExporter {
             return new Progress(flags, changes, status, Fields.NO_BYTES);
         }
         flags |= migration.hasOnlyRead() ? Progress.HAS_ONLY_READ : 0;
+        flags |= migration.supportsVersion4Moves() ? Progress.CAN_PROBE_WRITES : 0;
         // COM_SET_OPTION executes no statement, but changes how the later ones are parsed.
         return additions.bytes().length == 0 && !hasNewSettings
                 ? new Progress(flags, changes, status, Fields.NO_BYTES)

@@ -76,8 +76,19 @@ final class SessionResumer {
         isProbe = false;
         migration.promoteCopy(
                 resumed.settings().session(),
-                () -> connection.runGuarded(() -> resultHandler.accept(Result.RESUMED)),
+                () -> connection.runGuarded(this::takeOverRowLocks),
                 this::handleImportError);
+    }
+
+    /** Returns whether the transaction that this probe has replayed cannot continue on its own node either. */
+    boolean hasOriginalLostRowLocks() {
+        return migration.hasOriginalLostRowLocks(decodeStatus().session());
+    }
+
+    private void takeOverRowLocks() {
+        migration.takeOverRowLocks(
+                decodeStatus().session(),
+                outcome -> connection.runGuarded(() -> continueAfter(outcome)));
     }
 
     /** Continues after a replayed request has ended. */
@@ -85,13 +96,17 @@ final class SessionResumer {
         connection.runGuarded(() -> {
             ReplayOutcome outcome = isReplayingStatements ? migration.finishReplay() : ReplayOutcome.MATCHED;
             migration.takeRecordAdditions();
-            statements.closeAll();
-            switch (outcome) {
-                case MATCHED -> replayNextRequest();
-                case DIFFERED -> abortTransaction();
-                case FAILED -> resultHandler.accept(Result.NODE_UNAVAILABLE);
-            }
+            continueAfter(outcome);
         });
+    }
+
+    private void continueAfter(ReplayOutcome outcome) {
+        statements.closeAll();
+        switch (outcome) {
+            case MATCHED -> replayNextRequest();
+            case DIFFERED -> abortTransaction();
+            case FAILED -> resultHandler.accept(Result.NODE_UNAVAILABLE);
+        }
     }
 
     private void replayNextRequest() {

@@ -62,6 +62,7 @@ final class StreamTransport implements Transport {
     private int responseCount;
     private boolean hasSentOutput;
     private boolean isPromotable;
+    private boolean isCloseDeferred;
     private boolean isEnded;
     private boolean isMoving;
 
@@ -138,7 +139,7 @@ final class StreamTransport implements Transport {
                 connection.runGuarded(requireNonNull(resumer)::promoteProbe);
             }
             case ABANDON -> onAbandoned();
-            case CLOSE -> endStream();
+            case CLOSE -> closeAfterTakeover();
             default -> throw new IllegalArgumentException("a router sent " + type);
         }
     }
@@ -359,6 +360,14 @@ final class StreamTransport implements Transport {
         endpoint.getAcknowledgements().addCallback(() -> departureChecks.completeChecks(responseNumber, false));
     }
 
+    /** The previous node keeps the locks for a takeover, so only a completed resumption can release them. */
+    private void closeAfterTakeover() {
+        isCloseDeferred = resumer != null && !resumer.isProbe();
+        if (!isCloseDeferred) {
+            endStream();
+        }
+    }
+
     private void receiveInput(ByteBuf body) {
         if (resumer == null) {
             Prefetcher.loadObjects(frequentObjects);
@@ -378,8 +387,10 @@ final class StreamTransport implements Transport {
             abandon();
         } else if (requireNonNull(resumer).isProbe()) {
             isPromotable = result == SessionResumer.Result.RESUMED;
-            output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(isPromotable));
-        } else if (result == SessionResumer.Result.REFUSED) {
+            boolean hasLostLocks = result == SessionResumer.Result.TRANSACTION_LOST
+                    && requireNonNull(resumer).hasOriginalLostRowLocks();
+            output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(isPromotable).writeBoolean(hasLostLocks));
+        } else if (result == SessionResumer.Result.REFUSED || isCloseDeferred) {
             close();
         } else if (!isEnded) {
             resumer = null;

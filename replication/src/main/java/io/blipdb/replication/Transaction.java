@@ -313,7 +313,13 @@ public interface Transaction extends AutoCloseable {
     /** Makes the transaction's end keep its locks until a later attempt takes them over, or for the eviction timeout. */
     void prepareMove();
 
-    /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. It precedes the first statement. */
+    /**
+     * A copy runs beside the earlier attempt of its {@link #setLockOwner owner}, and requests no lock. It relies on the
+     * locks of that attempt, and fails with LOCK_LOST if it has to exclude others from any further key. It must not commit.
+     */
+    void setCopy(boolean isCopy);
+
+    /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. Only the statements of a copy may precede it. */
     CompletableFuture<@Nullable Void> takeOverLocks();
 
     /** Like {@link #takeOverLocks}, for locks that no client relies on, so their loss is no failure. Null if there are none. */

@@ -87,6 +87,9 @@ public interface TransactionManager {
     /** Returns at most {@code maxCount} of the cluster's lock waits, as of this node's applied seqno. */
     List<LockWait> listLockWaits(int maxCount);
 
+    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as of the applied seqno. */
+    boolean hasEarlierLockHolder(long ownerId, int attempt);
+
     /**
      * Executes {@code body} as a one-statement SERIALIZABLE transaction and commits it, blocking the calling thread.
      * The body is executed again after a restart, a conflict or a deadlock.

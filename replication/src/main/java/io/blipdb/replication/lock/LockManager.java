@@ -88,6 +88,10 @@ public final class LockManager {
      */
     public boolean tryLockImplicitly(
             LockOwner owner, List<Access> keys, List<Access> otherAccesses, boolean locksKeys) {
+        if (owner.isCopy) {
+            // The conversion of an implicit lock would take over the locks of the original.
+            return true;
+        }
         for (Access access : otherAccesses) {
             if (isBlocked(owner, access)) {
                 return false;
@@ -158,6 +162,10 @@ public final class LockManager {
             List<Access> provisionalLocks,
             LockPurpose purpose,
             long timeoutNanos) {
+        if (owner.isCopy
+                && (purpose != LockPurpose.EXCLUSION || locks.stream().allMatch(lock -> isHeld(owner, lock)))) {
+            return null;
+        }
         if (owner.hasSentCommand) {
             synchronized (this) {
                 if (locks.stream().allMatch(lock -> isHeld(owner, lock))) {
@@ -269,6 +277,11 @@ public final class LockManager {
                         failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_LOST
                                 ? CompletableFuture.<@Nullable Void>completedFuture(null)
                                 : CompletableFuture.<@Nullable Void>failedFuture(failure));
+    }
+
+    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as far as this node knows. */
+    public boolean hasEarlierAttempt(long ownerId, int attempt) {
+        return table.hasEarlierAttempt(new OwnerIdentity(ownerId, attempt));
     }
 
     public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
@@ -509,6 +522,9 @@ public final class LockManager {
     }
 
     private boolean isHeld(LockOwner owner, Access access) {
+        if (owner.isCopy) {
+            return table.isHeldByEarlierAttempt(owner.identity, access);
+        }
         return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && table.isHeld(owner.id, access);
     }
 
@@ -532,6 +548,10 @@ public final class LockManager {
             LongFunction<LockCommand.Request> requestFactory,
             LockPurpose purpose,
             long timeoutNanos) {
+        if (owner.isCopy) {
+            return CompletableFuture.<@Nullable Void>failedFuture(new TransactionException(
+                    Reason.LOCK_LOST, "The copy of a transaction needs a lock that the original does not hold"));
+        }
         CompletableFuture<@Nullable Void> answer;
         try (var completions = new CompletionBatch()) {
             synchronized (this) {

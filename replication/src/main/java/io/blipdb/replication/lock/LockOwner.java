@@ -59,6 +59,7 @@ public final class LockOwner {
     volatile boolean hasSentCommand;
     volatile boolean isCommitting;
     volatile boolean isMoving;
+    volatile boolean isCopy;
     volatile boolean holdsPromisedLocks;
     volatile @Nullable TransactionException lockLoss;
 
@@ -84,6 +85,11 @@ public final class LockOwner {
         if (!hasSentCommand && !identity.isMovable()) {
             identity = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
         }
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#setCopy}. */
+    public void setCopy(boolean copy) {
+        isCopy = copy;
     }
 
     public void setCommitting(boolean committing) {

@@ -79,10 +79,19 @@ final class SharedLockTable {
 
     /** Returns whether an attempt before {@code identity} holds locks that it can take over. */
     boolean hasEarlierAttempt(OwnerIdentity identity) {
+        return readOptimistically(current -> findEarlierAttempt(current, identity) != null);
+    }
+
+    boolean isHeldByEarlierAttempt(OwnerIdentity identity, Access access) {
         return readOptimistically(current -> {
-            LockHolder latest = current.findLatestAttempt(identity);
-            return latest != null && latest.hasMovableLocks() && latest.identity.precedes(identity);
+            LockHolder earlier = findEarlierAttempt(current, identity);
+            return earlier != null && current.isHeld(earlier.transactionId, access);
         });
+    }
+
+    private static @Nullable LockHolder findEarlierAttempt(LockTable current, OwnerIdentity identity) {
+        LockHolder latest = current.findLatestAttempt(identity);
+        return latest != null && latest.hasMovableLocks() && latest.identity.precedes(identity) ? latest : null;
     }
 
     /** Returns whether the transaction is a holder whose locks no later attempt would take over. */

@@ -161,6 +161,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean hasEarlierLockHolder(long ownerId, int attempt) {
+        return services.locks().hasEarlierAttempt(ownerId, attempt);
+    }
+
+    @Override
     public List<LockWait> listLockWaits(int maxCount) {
         Map<Integer, String> names = new HashMap<>();
         group.getStatus()

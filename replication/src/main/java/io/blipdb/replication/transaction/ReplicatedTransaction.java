@@ -617,6 +617,11 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public void setCopy(boolean isCopy) {
+        settings.getLockOwner().setCopy(isCopy);
+    }
+
+    @Override
     public void prepareMove() {
         settings.getLockOwner().prepareMove();
     }

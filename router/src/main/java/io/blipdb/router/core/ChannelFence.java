@@ -19,8 +19,8 @@ final class ChannelFence {
     /** A fence also lets the cluster discard the outcomes of ended streams, and keeps the channel from expiring. */
     private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** {@code firstNumber} is that of the first fence that covers the stream. */
-    private record AwaitedStream(RoutedSession session, long firstNumber) {}
+    /** {@code firstNumber} is that of the first fence that covers the stream, or that queries an open one. */
+    private record AwaitedStream(Stream stream, long firstNumber, boolean isRemoved) {}
 
     private final Map<Integer, AwaitedStream> awaitedByStreamId = new LinkedHashMap<>();
     private long sentNumber;
@@ -35,9 +35,9 @@ final class ChannelFence {
         sentNanos = nowNanos;
     }
 
-    void awaitOutcome(Stream stream) {
+    void awaitOutcome(Stream stream, boolean isRemoved) {
         requireFence();
-        awaitedByStreamId.put(stream.id(), new AwaitedStream(stream.session(), requiredNumber));
+        awaitedByStreamId.put(stream.id(), new AwaitedStream(stream, requiredNumber, isRemoved));
     }
 
     void requireFence() {
@@ -73,10 +73,13 @@ final class ChannelFence {
                 CommitOutcome outcome = encoded == null ? null : CommitOutcome.decode(encoded);
                 awaitedByStreamId.remove(streamId);
                 hasResolved = true;
-                if (reply.isKnown()) {
-                    awaited.session().onFenced(outcome);
+                RoutedSession session = awaited.stream().session();
+                if (!awaited.isRemoved()) {
+                    session.onOutcomeQueried(awaited.stream(), outcome);
+                } else if (reply.isKnown()) {
+                    session.onFenced(outcome);
                 } else {
-                    awaited.session().closeAsLost();
+                    session.closeAsLost();
                 }
             }
         }

@@ -38,6 +38,9 @@ final class NodeChannel implements FrameListener {
     /** The id in the cluster's registry, or 0 if the channel never opened. */
     private long id;
 
+    /** A node of release 0.2.0 reports none, which leaves it 0. */
+    private long evictionTimeoutNanos;
+
     private int lastStreamId;
     private boolean isRetired;
     private boolean isLagging;
@@ -108,6 +111,11 @@ final class NodeChannel implements FrameListener {
         return !health.isPrimary() || (isLagging && router.getNowNanos() - lagStartNanos >= minLagNanos);
     }
 
+    /** Returns whether the node's sessions have at most a tenth of the eviction timeout left to take their locks along. */
+    boolean isEvictionImminent() {
+        return hasFailedFor(evictionTimeoutNanos - evictionTimeoutNanos / 10);
+    }
+
     void setLagging(boolean lagging) {
         if (!isLagging) {
             lagStartNanos = router.getNowNanos();
@@ -144,11 +152,16 @@ final class NodeChannel implements FrameListener {
     void removeStream(Stream stream, boolean needsOutcome) {
         streams.remove(stream.id());
         if (needsOutcome) {
-            fence.awaitOutcome(stream);
+            fence.awaitOutcome(stream, true);
         } else if (isFailing()) {
             // The node may not hear this channel, but it applies the fence, and then frees the stream's locks.
             fence.requireFence();
         }
+    }
+
+    /** Tells the session of {@code stream} its latest commit, without fencing it. */
+    void queryOutcome(Stream stream) {
+        fence.awaitOutcome(stream, false);
     }
 
     boolean isFenceDue() {
@@ -197,6 +210,7 @@ final class NodeChannel implements FrameListener {
         switch (type) {
             case READY -> {
                 id = body.readLong();
+                evictionTimeoutNanos = body.isReadable() ? body.readLong() : 0;
                 state = State.OPEN;
                 sendPing();
             }

@@ -64,12 +64,15 @@ public final class RoutedSession {
     private long lagToleranceNanos;
 
     /**
-     * Tests on another node whether a read-only transaction would see the same. If so, it becomes the next stream, since
+     * Tests on another node whether the open transaction would see the same. If so, it becomes the next stream, since
      * a second replay would have a later snapshot.
      */
     private @Nullable Stream probe;
 
     private boolean hasProbed;
+
+    /** Whether the client has disconnected between two streams, of which the first keeps its locks for a takeover. */
+    private boolean needsLockRelease;
 
     RoutedSession(RouterCore router, ClientLink client) {
         this.router = router;
@@ -94,7 +97,9 @@ public final class RoutedSession {
     }
 
     public void onClientClosed() {
+        needsLockRelease |= phase != Phase.CLOSED && stream == null && login == null;
         close();
+        releaseAbandonedLocks();
     }
 
     void onFrame(Stream source, FrameType type, ByteBuf body) {
@@ -163,7 +168,7 @@ public final class RoutedSession {
                 endProbe();
                 forwardInput();
             }
-        } else if (canMove() && !image.hasOnlyRead()) {
+        } else if (canMove() && !canWaitFor(source.channel())) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else if (canMove() && probe == null && !hasProbed) {
             // An idle session too, whose named locks would be lost with its node.
@@ -182,6 +187,7 @@ public final class RoutedSession {
     void onFenced(@Nullable CommitOutcome outcome) {
         isAwaitingFence = false;
         if (phase == Phase.CLOSED) {
+            releaseAbandonedLocks();
             return;
         }
         if (outcome != null && outcome.requestIndex() == responseCount) {
@@ -191,6 +197,13 @@ public final class RoutedSession {
         }
         attachOrWait();
         forwardInput();
+    }
+
+    /** A probe also differs if the request in flight has committed the transaction, which is no reason to wait. */
+    void onOutcomeQueried(Stream source, @Nullable CommitOutcome outcome) {
+        if (source.equals(stream) && canMove() && outcome != null && outcome.requestIndex() == responseCount) {
+            leaveStream(RouterCounter.FAILOVER_MOVES);
+        }
     }
 
     /** Closes the client without an error code, since any code would claim to know the outcome of its request. */
@@ -308,7 +321,8 @@ public final class RoutedSession {
                 // An open transaction makes the move or probe that its backoff has postponed.
                 onChannelFailing(current);
             }
-            if (current.equals(stream) && (probe == null || !current.channel().isFailing())) {
+            boolean isMovePending = probe != null || (hasProbed && canMove() && !image.hasOnlyRead());
+            if (current.equals(stream) && (!isMovePending || !current.channel().isFailing())) {
                 pinRequest();
                 input.setDemand(Demand.PAYLOAD);
             }
@@ -424,6 +438,11 @@ public final class RoutedSession {
         };
     }
 
+    /** Returns whether the open transaction stays on the failing {@code channel} unless a probe matches. */
+    private boolean canWaitFor(NodeChannel channel) {
+        return image.canProbe() && (image.hasOnlyRead() || !channel.isEvictionImminent());
+    }
+
     /** Returns whether another node can continue the session once its transaction on this stream is lost anyway. */
     private boolean canResume() {
         return canMove() || (phase != Phase.PINNED && phase != Phase.CLOSED && image.isResumableAfterLoss());
@@ -440,6 +459,7 @@ public final class RoutedSession {
             return;
         }
         router.countEvent(reason);
+        hasProbed = false;
         lagToleranceNanos = Math.clamp(2 * lagToleranceNanos, LAG_TOLERANCE_NANOS, MAX_LAG_TOLERANCE_NANOS);
         isAwaitingFence = phase == Phase.REPEATABLE;
         detachStream(stream, FrameType.ABANDON, isAwaitingFence);
@@ -469,10 +489,16 @@ public final class RoutedSession {
     private void onProbeFrame(FrameType type, ByteBuf body) {
         if (type == FrameType.PROBED && body.readBoolean()) {
             leaveStreamForProbe(RouterCounter.FAILOVER_MOVES);
+        } else if (type == FrameType.PROBED && body.isReadable() && body.readBoolean()) {
+            // Without its row locks, the transaction cannot continue on its node either.
+            leaveStream(RouterCounter.FAILOVER_MOVES);
         } else {
             endProbe();
             // After LOST the next tick tries again. A differing replay would become error 1213, so the session waits.
             hasProbed = stream != null && type != FrameType.LOST;
+            if (stream != null && hasProbed && phase == Phase.REPEATABLE && !image.hasOnlyRead()) {
+                stream.channel().queryOutcome(stream);
+            }
             forwardInput();
         }
     }
@@ -482,6 +508,17 @@ public final class RoutedSession {
             probe.sendFrame(FrameType.CLOSE);
             probe.channel().removeStream(probe, false);
             probe = null;
+        }
+    }
+
+    /** Resumes the closed session without its request, so that a node takes over its locks and releases them. */
+    private void releaseAbandonedLocks() {
+        NodeChannel channel = needsLockRelease && !isAwaitingFence ? router.chooseChannel(false) : null;
+        if (channel != null) {
+            needsLockRelease = false;
+            Stream opened = channel.openStream(this);
+            opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
+            detachStream(opened, FrameType.CLOSE, false);
         }
     }
 

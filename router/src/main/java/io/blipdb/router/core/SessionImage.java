@@ -73,6 +73,11 @@ final class SessionImage {
         return hasRecord() && (flags & Progress.HAS_ONLY_READ) != 0;
     }
 
+    /** Returns whether another node can test the replay without an effect on the open transaction. */
+    boolean canProbe() {
+        return hasOnlyRead() || (hasRecord() && (flags & Progress.CAN_PROBE_WRITES) != 0);
+    }
+
     long getSizeBytes() {
         return stateBytes + recordBytes + status.length;
     }

@@ -27,7 +27,7 @@ public enum FrameType {
     /** In either direction: the session has ended. From the node, bytes for the client may follow. */
     CLOSE,
 
-    /** To the router: the channel is open, under the id that follows. */
+    /** To the router: the channel is open, under the id that follows. After 0.2.0, so does the eviction timeout in ns. */
     READY,
     /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
     MEMBERS,
@@ -47,7 +47,10 @@ public enum FrameType {
     PIN,
     /** To the router: the node has dropped the stream without an answer. A commit may still be in flight. */
     LOST,
-    /** To the router: whether every response of a probing {@link Resumption} was the same. */
+    /**
+     * To the router: whether every response of a probing {@link Resumption} was the same. Releases after 0.2.0 add whether
+     * the original transaction has lost its row locks.
+     */
     PROBED,
     /** To the router: see {@link Heartbeat}. */
     PONG,

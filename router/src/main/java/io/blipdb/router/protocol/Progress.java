@@ -35,6 +35,9 @@ public record Progress(int flags, List<StateEntry> changes, byte[] status, byte[
      */
     public static final int RESUMABLE_AFTER_LOSS = 1 << 6;
 
+    /** A probe leaves the locks of the open transaction alone, on every node. Release 0.2.0 ignores this flag. */
+    public static final int CAN_PROBE_WRITES = 1 << 7;
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }

@@ -30,12 +30,15 @@ final class RequestReplay {
         return outcome;
     }
 
-    private void finishRequest(@Nullable Throwable failure) {
+    static ReplayOutcome toOutcome(@Nullable Throwable failure) {
         if (failure == null) {
-            outcome = ReplayOutcome.MATCHED;
-        } else {
-            outcome = Failures.isUnavailability(failure) ? ReplayOutcome.FAILED : ReplayOutcome.DIFFERED;
+            return ReplayOutcome.MATCHED;
         }
+        return Failures.isUnavailability(failure) ? ReplayOutcome.FAILED : ReplayOutcome.DIFFERED;
+    }
+
+    private void finishRequest(@Nullable Throwable failure) {
+        outcome = toOutcome(failure);
         session.getClient().finishUpdate(UpdateResult.EMPTY, false);
     }
 }

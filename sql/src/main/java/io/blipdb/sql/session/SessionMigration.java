@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.group.VersionRange;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.account.AccountName;
@@ -137,6 +138,18 @@ public final class SessionMigration {
         return recorder.hasOnlyRead();
     }
 
+    /** Returns whether every node can replay writes in a copy, and repeat the challenges of COM_CHANGE_USER. */
+    public boolean supportsVersion4Moves() {
+        return engine.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4;
+    }
+
+    /** Returns whether the original of this copy no longer has the row locks that it held at {@code latestStatus}. */
+    public boolean hasOriginalLostRowLocks(byte[] latestStatus) {
+        SessionStatus status = SessionStatus.decode(latestStatus);
+        return status.holdsRowLocks()
+                && !engine.getTransactionManager().hasEarlierLockHolder(status.lockOwnerId(), moveCount);
+    }
+
     public boolean holdsNamedLocks() {
         return userLocks.hasLocks();
     }
@@ -209,6 +222,20 @@ public final class SessionMigration {
             finishImport(
                     takeOverNamedLocks(SessionSettings.decode(latestSettings)), _ -> resultHandler.run(), errorHandler);
         }
+    }
+
+    /** Follows {@link #promoteCopy}. The outcome is DIFFERED if the row locks of {@code latestStatus} are lost. */
+    public void takeOverRowLocks(byte[] latestStatus, Consumer<ReplayOutcome> outcomeHandler) {
+        hasReportedRowLocks = SessionStatus.decode(latestStatus).holdsRowLocks();
+        session.getState()
+                .getTransaction()
+                .takeOverLocks(hasReportedRowLocks)
+                .whenComplete((_, failure) -> session.getClient().runOnEventLoop(() -> {
+                    if (!session.isClosed()) {
+                        outcomeHandler.accept(
+                                RequestReplay.toOutcome(failure == null ? null : Failures.unwrap(failure)));
+                    }
+                }));
     }
 
     /** Rolls back the open transaction, and restores a result of {@link #exportStatus}. */

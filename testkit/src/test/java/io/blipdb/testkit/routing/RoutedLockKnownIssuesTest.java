@@ -14,8 +14,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Open bugs in which a routed session loses a lock although no node has failed. All times are virtual. */
 @Timeout(300)
@@ -37,26 +35,6 @@ class RoutedLockKnownIssuesTest {
                 CREATE TABLE shop.seat (id INT PRIMARY KEY);
                 CREATE TABLE shop.job (id INT);
                 INSERT INTO shop.seat VALUES (1)""");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            SELECT id FROM shop.job | INSERT INTO shop.job VALUES (1)
-            SELECT id FROM shop.job | LOCK TABLES shop.job WRITE
-            """)
-    @ExpectedFailure(issue = "blip_fails_routed_writer", message = "the error of COMMIT.*but was: 1213")
-    void holderOfARowLockCommitsAfterABlip(String holderRequest, String otherRequest) {
-        SimulatedClient holder = router.openClient();
-        int nodeId = findNodeId(holder);
-        router.executeRequest(holder, "SET transaction_isolation = 'REPEATABLE-READ'");
-        router.executeRequest(holder, "BEGIN; SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE; " + holderRequest);
-        router.executeRequest(router.openClient(), otherRequest);
-
-        router.pauseNode(nodeId, ScriptedRouter.BLIP_DURATION);
-
-        assertThat(router.tryRequest(holder, "COMMIT").errorNumber())
-                .as("the error of COMMIT")
-                .isZero();
     }
 
     @Test

@@ -113,26 +113,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    @Test
-    @ExpectedFailure(issue = "disconnect_during_move_keeps_locks", message = "the error of the read.*but was: 1205")
-    void disconnectDuringAMoveReleasesRowLocks() {
-        String read = "BEGIN; SELECT price FROM shop.seat WHERE id = 1 FOR UPDATE";
-        SimulatedClient holder = router.openClient();
-        SimulatedNode node = findNode(holder);
-        router.executeRequest(holder, read);
-        Runnable resume = ProcessFaults.pauseNode(node);
-        long moveCount = router.getFailoverMoveCount();
-        var _ = ScriptedRouter.sendCommand(holder, COM_QUERY, "SELECT price FROM shop.seat");
-        cluster.waitUntil(() -> router.getFailoverMoveCount() > moveCount, () -> "the session leaves its node");
-        holder.disconnect();
-        resume.run();
-
-        assertThat(router.tryRequest(router.openClient(), "SET innodb_lock_wait_timeout = 5; " + read)
-                        .errorNumber())
-                .as("the error of the read")
-                .isZero();
-    }
-
     /** A transaction that has asked for its node's name cannot be replayed on another node. */
     private SimulatedNode findNode(SimulatedClient client) {
         String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();

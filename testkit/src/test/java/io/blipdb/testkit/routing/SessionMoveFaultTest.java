@@ -89,8 +89,8 @@ class SessionMoveFaultTest {
     void replayDiffersIfAnotherSessionHasTakenTheLock() {
         router.executeRequest(client, "BEGIN; INSERT INTO job VALUES (2, 0); SELECT IS_FREE_LOCK('job')");
         int nodeId = findClientNodeId();
-        router.executeRequest(router.openClient(), "DO GET_LOCK('job', 0)");
-        router.pauseNode(nodeId, BLIP_DURATION);
+        router.executeRequest(openClientOnAnotherNode(nodeId), "DO GET_LOCK('job', 0)");
+        cluster.getNodes().getNode(nodeId).kill();
 
         assertThat(router.tryRequest(client, "COMMIT").errorNumber()).isEqualTo(1213);
     }

@@ -134,9 +134,22 @@ public final class SessionTransaction {
         this.streamId = streamId;
     }
 
-    /** A copy runs beside the session that it may replace. It takes no update lock, which would take over that one's locks. */
+    /** A copy runs beside the session that it may replace. It takes no lock, which would take over that one's locks. */
     public void setCopy(boolean isCopy) {
+        if (this.isCopy && !isCopy && transaction != null) {
+            transaction.setCopy(false);
+        }
         this.isCopy = isCopy;
+    }
+
+    /** Takes over the locks of the original of a former copy. With {@code isRequired}, their loss is LOCK_LOST. */
+    public CompletableFuture<?> takeOverLocks(boolean isRequired) {
+        if (transaction == null) {
+            isTakeoverPending = isRequired;
+            return COMPLETED;
+        }
+        CompletableFuture<?> takeover = isRequired ? transaction.takeOverLocks() : transaction.adoptLocks();
+        return takeover == null ? COMPLETED : takeover;
     }
 
     /** Makes statements first take over the locks that an earlier attempt has got for a response that was lost. */
@@ -306,6 +319,7 @@ public final class SessionTransaction {
         return !isAutocommitted()
                 && !isTakeoverPending
                 && !adoptsLocks
+                && !isCopy
                 && prepareTransaction(false).tryBeginLockingStatement();
     }
 
@@ -321,6 +335,7 @@ public final class SessionTransaction {
             transaction = retry == null ? transactionManager.begin(characteristics.isolationLevel(), eventLoop) : retry;
             if (retry == null && moveCount != NEVER_MOVES && !isAutocommitted()) {
                 transaction.setLockOwner(lockOwnerId, moveCount);
+                transaction.setCopy(isCopy);
                 if (transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
                     transaction.setLockStream(channelId, streamId);
                 }

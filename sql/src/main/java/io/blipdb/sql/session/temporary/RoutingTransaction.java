@@ -319,6 +319,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void setCopy(boolean isCopy) {
+        replicated.setCopy(isCopy);
+    }
+
+    @Override
     public void prepareMove() {
         replicated.prepareMove();
     }

@@ -1,0 +1,157 @@
+package io.blipdb.testkit.routing;
+
+import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
+import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.routing.SimulatedClient.Response;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A routed transaction with writes or row locks, during a fault of its node. All times are virtual. */
+@Timeout(300)
+class LockHolderMoveTest {
+    private static final int NODE_COUNT = 3;
+    private static final String LOCK_QUERY = "SELECT id FROM seat WHERE id = 1 FOR UPDATE";
+    private static final String PLAIN_QUERY = "SELECT id FROM job";
+    private static final String INSERT_STATEMENT = "INSERT INTO job VALUES ()";
+
+    private final Scheduler scheduler = new Scheduler(1);
+
+    @AutoClose
+    private final RoutedCluster cluster =
+            new RoutedCluster(scheduler, ClusterProfile.createDefault(NODE_COUNT), new Trace(scheduler, null));
+
+    private final ScriptedRouter router = new ScriptedRouter("router", cluster);
+    private final SimulatedClient holder = router.openClient();
+    private final SimulatedClient other = router.openClient();
+    private final int nodeId;
+
+    LockHolderMoveTest() {
+        router.executeRequest(other, """
+                CREATE DATABASE shop; USE shop; SET innodb_lock_wait_timeout = 3;
+                CREATE TABLE seat (id INT PRIMARY KEY, status INT, KEY (status));
+                CREATE TABLE job (id INT AUTO_INCREMENT PRIMARY KEY);
+                INSERT INTO seat VALUES (1, 0), (2, 0)""");
+        router.executeRequest(holder, "USE shop; SET transaction_isolation = 'REPEATABLE-READ'");
+        nodeId = findNodeId();
+    }
+
+    @ParameterizedTest
+    @CsvSource({INSERT_STATEMENT + ", 500", INSERT_STATEMENT + ", 8000", "LOCK TABLES job WRITE, 500"})
+    void holderWhoseReplayDiffersKeepsItsLockAndCommits(String otherRequest, int pauseMillis) {
+        beginTransaction(LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, otherRequest);
+
+        router.pauseNode(nodeId, Duration.ofMillis(pauseMillis));
+
+        router.executeRequest(other, "UNLOCK TABLES");
+        assertLockLastsUntilCommit();
+    }
+
+    @Test
+    void writerWithoutLocksWhoseReplayDiffersCommits() {
+        beginTransaction(INSERT_STATEMENT, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+        Runnable resume = pauseNode();
+        CompletableFuture<Response> commit = ScriptedRouter.sendCommand(holder, COM_QUERY, "COMMIT");
+        cluster.runFor(BLIP_DURATION);
+        resume.run();
+
+        assertThat(router.awaitResponse(commit).errorNumber()).isZero();
+        assertThat(router.executeRequest(other, PLAIN_QUERY)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOCK_QUERY,
+                LOCK_QUERY + " NOWAIT",
+                "SELECT id FROM seat WHERE status = 0 LIMIT 1 FOR UPDATE SKIP LOCKED",
+                "SELECT id FROM seat FOR SHARE",
+                "UPDATE seat SET status = status + 1 WHERE id = 1; INSERT INTO seat VALUES (3, 0)",
+                "INSERT INTO seat VALUES (1, 0) ON DUPLICATE KEY UPDATE status = 7",
+                INSERT_STATEMENT + "; DELETE FROM seat WHERE status = 0"
+            })
+    void holderWhoseReplayMatchesMovesWithItsLock(String request) {
+        beginTransaction(request);
+
+        router.pauseNode(nodeId, BLIP_DURATION);
+
+        assertThat(findNodeId()).isNotEqualTo(nodeId);
+        assertLockLastsUntilCommit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({LOCK_QUERY + ", COMMIT, 1", LOCK_QUERY + ", ROLLBACK, 0", "DO 1, COMMIT, 1"})
+    void endedTransactionDoesNotWaitForItsNode(String firstStatement, String lastStatement, int expectedRowCount) {
+        beginTransaction(firstStatement, INSERT_STATEMENT);
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+
+        CompletableFuture<Response> end = ScriptedRouter.sendCommand(holder, COM_QUERY, lastStatement);
+        cluster.runFor(BLIP_DURATION);
+
+        assertThat(end).isCompletedWithValueMatching(response -> response.errorNumber() == 0);
+        assertThat(router.executeRequest(holder, PLAIN_QUERY)).hasSize(expectedRowCount);
+    }
+
+    @Test
+    void holderWhoseReplayDiffersKeepsItsNamedLockBeyondAnEviction() {
+        beginTransaction("DO GET_LOCK('job', 0)", LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+
+        var _ = pauseNode();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("0");
+        assertThat(router.tryRequest(holder, "COMMIT").errorNumber()).isEqualTo(1213);
+    }
+
+    /** The delays cover the wait for the fence and the takeover. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 8, 10})
+    void disconnectDuringAMoveReleasesRowLocks(int delayMillis) {
+        other.disconnect();
+        beginTransaction(LOCK_QUERY);
+        Runnable resume = pauseNode();
+        long moveCount = router.getFailoverMoveCount();
+        var _ = ScriptedRouter.sendCommand(holder, COM_QUERY, PLAIN_QUERY);
+        cluster.waitUntil(() -> router.getFailoverMoveCount() > moveCount, () -> "the session leaves its node");
+        cluster.runFor(Duration.ofMillis(delayMillis));
+        holder.disconnect();
+        resume.run();
+
+        assertThat(router.executeRequest(
+                        router.openClient(), "USE shop; SET innodb_lock_wait_timeout = 3; BEGIN; " + LOCK_QUERY))
+                .containsExactly("1");
+    }
+
+    private void beginTransaction(String... statements) {
+        router.executeRequest(holder, "BEGIN; " + String.join("; ", statements));
+    }
+
+    private Runnable pauseNode() {
+        return ProcessFaults.pauseNode(cluster.getNodes().getNode(nodeId));
+    }
+
+    private void assertLockLastsUntilCommit() {
+        assertThat(router.tryRequest(other, LOCK_QUERY + " NOWAIT").errorNumber()).isEqualTo(3572);
+        router.executeRequest(holder, "UPDATE seat SET status = 9 WHERE id = 1; COMMIT");
+        router.executeRequest(other, LOCK_QUERY + " NOWAIT");
+    }
+
+    private int findNodeId() {
+        String name = router.executeRequest(holder, "SELECT @@wsrep_node_name").getFirst();
+        return Integer.parseInt(name.substring("node".length()));
+    }
+}
