@@ -1,12 +1,15 @@
-# Removing a member frees the named lock of a routed session (open)
+# Removing a member freed the named lock of a routed session
 
 **Found by** an independent test of the core.
 
-**Symptom.** A routed session holds a named lock and has a read-only transaction whose data has changed. After `member remove` of its node, a waiter gets the lock and the holder's connection is closed.
-After SIGTERM the session keeps both.
+**Symptom.** A routed session held a named lock and had a read-only transaction whose data had changed. After `member remove` of its node, a waiter got the lock and the holder's connection was closed.
+After SIGTERM the session kept both.
 
-**Cause.** A removed member leaves the view without the drain of a graceful stop, and its lock rows then no longer count. The session does not move before that, because its transaction is open.
+**Cause.** A removed member leaves the view without the drain of a graceful stop, and its lock rows then no longer counted. The session does not move before that, because its transaction is open.
 
-**Open.** No fix was tried.
+**Fix.** Each node counts the named locks of a removed member for `eviction_timeout` after it has applied the removal, as the lock table does for row locks. The session takes its locks over in that time.
+No verdict depends on this, so it needs no cluster version.
 
-**Test.** `RoutedLockKnownIssuesTest.namedLockOutlastsTheRemovalOfItsMember`, expected to fail.
+**Test.** `LockHolderMoveTest.namedLockOfARemovedMemberAwaitsItsTakeover`.
+
+**Cost.** A row does not tell whether its session is routed, so the named locks of the member's direct sessions last that long too. The transaction still gets 1213 if its replay differs.

@@ -60,6 +60,9 @@ public interface TransactionManager {
     /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
     boolean isMemberInView(int memberId);
 
+    /** Returns whether the member has left the view by its removal, less than the eviction timeout ago. */
+    boolean isMemberRecentlyRemoved(int memberId);
+
     /** Returns the lowest seqno that a reachable member of the view is known to have applied. */
     long getSlowestAppliedSeqno();
 

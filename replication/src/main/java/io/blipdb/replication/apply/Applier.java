@@ -94,6 +94,7 @@ public final class Applier {
     /** Set by the writer, so it is current only after {@link StoreWriter#finishWrites}. */
     private SharedSnapshot snapshot;
 
+    private final RecentRemovals recentRemovals;
     private volatile boolean isFlushNeeded;
     private volatile List<Integer> viewMemberIds;
 
@@ -118,6 +119,7 @@ public final class Applier {
         this.counters = counters;
         this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
         this.flushScheduler = new FlushScheduler(store, group, ticker);
+        this.recentRemovals = new RecentRemovals(group, ticker);
         PersistentState state = stateLoader.get();
         this.certifier = state.certifier();
         this.position = state.position();
@@ -142,6 +144,10 @@ public final class Applier {
     /** Thread-safe. */
     public List<Integer> getViewMemberIds() {
         return viewMemberIds;
+    }
+
+    public RecentRemovals getRecentRemovals() {
+        return recentRemovals;
     }
 
     /** Thread-safe. A full copy replaces the registry. */
@@ -300,6 +306,7 @@ public final class Applier {
             } else if (delivery instanceof Delivery.Preview preview) {
                 stager.addPreview(preview);
             } else if (delivery instanceof Delivery.ViewChange change) {
+                recentRemovals.recordViewChange(viewMemberIds, change.view().memberIds());
                 viewMemberIds = change.view().memberIds();
                 if (!viewMemberIds.contains(group.getLocalMemberId())) {
                     appliedState.countPrimaryLoss();

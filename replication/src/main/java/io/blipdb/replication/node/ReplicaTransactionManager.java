@@ -95,6 +95,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean isMemberRecentlyRemoved(int memberId) {
+        return applier.getRecentRemovals().containsMember(memberId);
+    }
+
+    @Override
     public long getSlowestAppliedSeqno() {
         return group.getStatus().listAllMembers().stream()
                 .filter(status ->

@@ -4,12 +4,14 @@ import static io.blipdb.testkit.routing.ScriptedRouter.BLIP_DURATION;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.group.Member;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,27 @@ class LockHolderMoveTest {
         assertThat(router.executeRequest(
                         router.openClient(), "USE shop; SET innodb_lock_wait_timeout = 3; BEGIN; " + LOCK_QUERY))
                 .containsExactly("1");
+    }
+
+    @Test
+    void namedLockOfARemovedMemberAwaitsItsTakeover() {
+        beginTransaction("DO GET_LOCK('job', 0)", PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+        // The router never learns that the node has dropped the session, so no takeover follows.
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
+        List<Member> remainingMembers = cluster.getNodes().findConfiguredMembers().stream()
+                .filter(member -> member.id() != nodeId)
+                .toList();
+        var peer = cluster.getNodes().getNode((nodeId + 1) % NODE_COUNT).getProcess();
+
+        CompletableFuture<Void> removal = peer.getGroup().reconfigure(remainingMembers);
+        cluster.waitUntil(
+                () -> removal.isDone() && !peer.getTransactionManager().isMemberInView(nodeId),
+                () -> "node " + nodeId + " has left the view");
+
+        assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("0");
+        cluster.runFor(Duration.ofSeconds(11));
+        assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("1");
     }
 
     private void beginTransaction(String... statements) {

@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node's part of the named locks. A lock is a replicated row, taken by a certified transaction, so a blip or a
- * sequencer handover can neither lose it nor grant it twice. A row counts only while its member is in the view, and
- * each member deletes the rows that none of its sessions claims, such as those of its previous process.
+ * sequencer handover can neither lose it nor grant it twice. A row counts only while its member is in the view or its
+ * session may be leaving a removed member, and each member deletes the rows that none of its sessions claims, such as those of its previous process.
  */
 public final class NamedLockService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NamedLockService.class);
@@ -52,6 +52,7 @@ public final class NamedLockService implements AutoCloseable {
 
     private final TransactionManager transactionManager;
     private final byte[] keyPrefix;
+    private final boolean areLocksMovable;
     private final BiPredicate<Transaction, Long> retainsLocks;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
@@ -63,10 +64,12 @@ public final class NamedLockService implements AutoCloseable {
     /**
      * The key of each lock is {@code keyPrefix} followed by its name.
      *
+     * @param areLocksMovable whether a routed session takes these locks to its next node
      * @param retainsLocks tells whether the rows of a connection id stay valid without their session and member
      */
     public NamedLockService(
-            TransactionManager transactionManager, byte[] keyPrefix, BiPredicate<Transaction, Long> retainsLocks) {
+            TransactionManager transactionManager, byte[] keyPrefix, boolean areLocksMovable, BiPredicate<Transaction, Long> retainsLocks) {
+        this.areLocksMovable = areLocksMovable;
         this.retainsLocks = retainsLocks;
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
@@ -331,6 +334,7 @@ public final class NamedLockService implements AutoCloseable {
     private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
         return readRecord(transaction, name)
                 .filter(lock -> transactionManager.isMemberInView(lock.memberId())
+                        || (areLocksMovable && transactionManager.isMemberRecentlyRemoved(lock.memberId()))
                         || retainsLocks.test(transaction, lock.connectionId()));
     }
 
