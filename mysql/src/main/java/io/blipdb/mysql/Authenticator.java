@@ -36,6 +36,7 @@ final class Authenticator {
 
     private int sentStepCount;
     private Consumer<List<Login.Step>> stepListener = _ -> {};
+    private Consumer<List<Login.Step>> userChangeListener = _ -> {};
     private Challenge challenge = new Challenge();
     private Runnable onAuthenticated = () -> {};
     private Collation collation = Collation.DEFAULT;
@@ -73,8 +74,19 @@ final class Authenticator {
     void prepareRoutedLogin(
             Challenge newChallenge, List<Login.Step> earlierSteps, Consumer<List<Login.Step>> listener) {
         challenge = newChallenge;
-        steps.addAll(earlierSteps);
+        restoreSteps(earlierSteps);
         stepListener = listener;
+    }
+
+    /** {@code listener} gets all steps at the start of each COM_CHANGE_USER, and before a new one is sent. */
+    void setUserChangeListener(Consumer<List<Login.Step>> listener) {
+        userChangeListener = listener;
+    }
+
+    /** Makes the next COM_CHANGE_USER repeat the {@code earlierSteps} of another node. */
+    void restoreSteps(List<Login.Step> earlierSteps) {
+        steps.clear();
+        steps.addAll(earlierSteps);
     }
 
     void sendGreeting(Runnable authenticationListener) {
@@ -88,6 +100,8 @@ final class Authenticator {
     void changeUser(PayloadReader reader) {
         LoginRequest request = LoginRequest.readChangeUser(reader, getCapabilities());
         isAuthenticated = false;
+        stepListener = userChangeListener;
+        stepListener.accept(steps);
         selectCollation(request);
         if (hasSentKeyRequest && !request.isWaitingForNonce()) {
             // Some drivers answer the most recent nonce, which was not a random one.

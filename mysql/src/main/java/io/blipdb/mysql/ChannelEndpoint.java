@@ -114,6 +114,14 @@ final class ChannelEndpoint implements FrameListener {
         return requireNonNull(ticketSigner).sign(ticket.encode());
     }
 
+    /** Returns null if the signature is wrong. */
+    @Nullable
+    LoginTicket verifyTicket(byte[] signedTicket) {
+        return requireNonNull(ticketSigner).isAuthentic(signedTicket)
+                ? LoginTicket.decode(SettingsSigner.removeSignature(signedTicket))
+                : null;
+    }
+
     /** Returns null until the channel is open. One thread other than the event loop may call it. */
     @Nullable
     RouterActivity pollActivity() {
@@ -186,8 +194,10 @@ final class ChannelEndpoint implements FrameListener {
     private void startLogin(int streamId, InetSocketAddress address, byte[] signedTicket) {
         if (signedTicket.length == 0) {
             addStream(streamId, resolveAddress(address), 0).startLogin();
-        } else if (requireNonNull(ticketSigner).isAuthentic(signedTicket)) {
-            LoginTicket ticket = LoginTicket.decode(SettingsSigner.removeSignature(signedTicket));
+            return;
+        }
+        LoginTicket ticket = verifyTicket(signedTicket);
+        if (ticket != null) {
             addStream(streamId, ticket.address(), ticket.connectionId()).repeatLogin(ticket);
         } else {
             sink.sendFrame(FrameType.CLOSE, streamId);
@@ -276,8 +286,14 @@ final class ChannelEndpoint implements FrameListener {
                                 signer = new SettingsSigner(key, router.subject());
                                 ticketSigner = new SettingsSigner(key, "ticket for " + router.subject());
                                 silenceMillis = 0;
-                                long evictionTimeoutNanos = loop.getResources().engine().getEvictionTimeout().toNanos();
-sink.sendFrame(FrameType.READY, 0, body -> body.writeLong(id).writeLong(evictionTimeoutNanos));
+                                long evictionTimeoutNanos = loop.getResources()
+                                        .engine()
+                                        .getEvictionTimeout()
+                                        .toNanos();
+                                sink.sendFrame(
+                                        FrameType.READY,
+                                        0,
+                                        body -> body.writeLong(id).writeLong(evictionTimeoutNanos));
                                 sendMembersIfChanged();
                             }
                         },

@@ -87,8 +87,7 @@ final class SessionResumer {
 
     private void takeOverRowLocks() {
         migration.takeOverRowLocks(
-                decodeStatus().session(),
-                outcome -> connection.runGuarded(() -> continueAfter(outcome)));
+                decodeStatus().session(), outcome -> connection.runGuarded(() -> continueAfter(outcome)));
     }
 
     /** Continues after a replayed request has ended. */

@@ -80,6 +80,7 @@ final class StreamTransport implements Transport {
         session.getMigration().allowMoves();
         session.getMigration().setStream(endpoint.getId(), id, this::checkDeparture);
         exporter = new SessionExporter(connection, endpoint.getSigner(), address);
+        connection.getAuthenticator().setUserChangeListener(this::sendUserChangeTicket);
     }
 
     int getId() {
@@ -112,6 +113,13 @@ final class StreamTransport implements Transport {
         output.sendFrame(FrameType.TICKET, body -> body.writeBytes(ticket));
     }
 
+    private void sendUserChangeTicket(List<Login.Step> steps) {
+        if (session.getMigration().supportsVersion4Moves()) {
+            sendTicket(
+                    new Challenge(connection.getAuthenticator().getHandshake().nonce()), steps);
+        }
+    }
+
     void resumeSession(ResumedSession resumed) {
         session.getMigration().setResuming(true);
         session.getMigration().getKillHistory().restoreRequestIds(RoutedKillHistory.decodeRequestIds(resumed));
@@ -137,6 +145,14 @@ final class StreamTransport implements Transport {
                 checkArgument(isPromotable, "a router promoted stream %s, which is no successful probe", id);
                 isPromotable = false;
                 connection.runGuarded(requireNonNull(resumer)::promoteProbe);
+            }
+            case TICKET -> {
+                LoginTicket ticket = endpoint.verifyTicket(ByteBufUtil.getBytes(body));
+                checkArgument(
+                        resumer != null && ticket != null && ticket.connectionId() == session.getId(),
+                        "a router sent an invalid ticket for stream %s",
+                        id);
+                connection.getAuthenticator().restoreSteps(ticket.steps());
             }
             case ABANDON -> onAbandoned();
             case CLOSE -> closeAfterTakeover();
@@ -389,7 +405,8 @@ final class StreamTransport implements Transport {
             isPromotable = result == SessionResumer.Result.RESUMED;
             boolean hasLostLocks = result == SessionResumer.Result.TRANSACTION_LOST
                     && requireNonNull(resumer).hasOriginalLostRowLocks();
-            output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(isPromotable).writeBoolean(hasLostLocks));
+            output.sendFrame(
+                    FrameType.PROBED, body -> body.writeBoolean(isPromotable).writeBoolean(hasLostLocks));
         } else if (result == SessionResumer.Result.REFUSED || isCloseDeferred) {
             close();
         } else if (!isEnded) {

@@ -20,14 +20,16 @@ public final class RecentRemovals {
     /** Returns whether this node applied the removal of {@code memberId} less than the eviction timeout ago. */
     public boolean containsMember(int memberId) {
         Long removalNanos = removalNanosByMemberId.get(memberId);
-        return removalNanos != null && ticker.read() - removalNanos < group.getEvictionTimeout().toNanos();
+        return removalNanos != null
+                && ticker.read() - removalNanos < group.getEvictionTimeout().toNanos();
     }
 
     /** Must precede the publication of the view with {@code nextMemberIds}. */
     void recordViewChange(List<Integer> previousMemberIds, List<Integer> nextMemberIds) {
         for (int memberId : previousMemberIds) {
             if (!nextMemberIds.contains(memberId)
-                    && group.getStatus().members().stream().noneMatch(status -> status.member().id() == memberId)) {
+                    && group.getStatus().members().stream()
+                            .noneMatch(status -> status.member().id() == memberId)) {
                 removalNanosByMemberId.put(memberId, ticker.read());
             }
         }

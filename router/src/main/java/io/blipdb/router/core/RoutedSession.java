@@ -36,7 +36,7 @@ public final class RoutedSession {
         IDLE,
         /** {@code request} is in progress, and can be repeated elsewhere. */
         REPEATABLE,
-        /** The exchange in progress has to end on its stream, unless it is the login. */
+        /** The exchange in progress has to end on its stream, unless it is a recorded authentication. */
         PINNED,
         CLOSED
     }
@@ -48,6 +48,10 @@ public final class RoutedSession {
 
     private Phase phase = Phase.UNGREETED;
     private @Nullable LoginRecord login = new LoginRecord();
+
+    /** The exchange that follows {@code request}, if that is a COM_CHANGE_USER which another node can repeat. */
+    private @Nullable LoginRecord userChange;
+
     private @Nullable Stream stream;
     private byte @Nullable [] request;
     private int responseCount;
@@ -109,8 +113,12 @@ public final class RoutedSession {
         }
         switch (type) {
             case TICKET -> {
-                if (login != null) {
-                    login.setTicket(ByteBufUtil.getBytes(body));
+                if (phase == Phase.REPEATABLE && userChange == null && image.isMovable()) {
+                    userChange = new LoginRecord();
+                }
+                LoginRecord authentication = findAuthentication();
+                if (authentication != null) {
+                    authentication.setTicket(ByteBufUtil.getBytes(body));
                 }
             }
             case RESPONSE -> onResponse(source, Progress.readFrom(body), body);
@@ -249,8 +257,9 @@ public final class RoutedSession {
             ByteBuf chunk;
             while (current.channel().getSink().isWritable() && (chunk = input.pollChunk()) != null) {
                 ByteBuf bytes = chunk;
-                if (login != null) {
-                    login.recordInput(bytes);
+                LoginRecord authentication = findAuthentication();
+                if (authentication != null) {
+                    authentication.recordInput(bytes);
                 }
                 current.sendFrame(FrameType.INPUT, body -> body.writeBytes(bytes));
             }
@@ -362,7 +371,16 @@ public final class RoutedSession {
         return router.getBalancer().shouldShedSession(channel);
     }
 
+    private @Nullable LoginRecord findAuthentication() {
+        return login == null ? userChange : login;
+    }
+
     private void sendRequest(Stream target) {
+        if (userChange != null) {
+            byte[] ticket = userChange.getTicket();
+            input.prependBytes(userChange.rewind());
+            target.sendFrame(FrameType.TICKET, body -> body.writeBytes(ticket));
+        }
         byte[] packet = request;
         if (packet != null) {
             target.sendFrame(FrameType.INPUT, body -> body.writeBytes(packet));
@@ -391,6 +409,7 @@ public final class RoutedSession {
             return;
         }
         login = null;
+        userChange = null;
         if (!progress.hasFlag(Progress.CONTINUES)) {
             router.countEvent(RouterCounter.REQUESTS);
             request = null;
@@ -400,7 +419,8 @@ public final class RoutedSession {
 
     /** Closes the client, and returns false, if a repeated login contradicts what the client has received. */
     private boolean tryWriteOutput(ByteBuf output) {
-        if (login != null && !login.skipRepeatedOutput(output)) {
+        LoginRecord authentication = findAuthentication();
+        if (authentication != null && !authentication.skipRepeatedOutput(output)) {
             closeAsLost();
             return false;
         }
@@ -433,7 +453,7 @@ public final class RoutedSession {
         return switch (phase) {
             case UNGREETED -> true;
             case IDLE, REPEATABLE -> image.isMovable();
-            case PINNED -> login != null;
+            case PINNED -> login != null || (userChange != null && image.isMovable());
             case CLOSED -> false;
         };
     }
@@ -523,10 +543,11 @@ public final class RoutedSession {
     }
 
     private void chargeMemory() {
+        LoginRecord authentication = findAuthentication();
         long bufferBytes = input.compactBuffer()
                 + client.getPendingBytes()
                 + (request == null ? 0 : request.length)
-                + (login == null ? 0 : login.getSizeBytes());
+                + (authentication == null ? 0 : authentication.getSizeBytes());
         long sizeBytes = bufferBytes + image.getSizeBytes();
         boolean isWithinLimit = router.getMemory().chargeSession(chargedBytes, sizeBytes);
         chargedBytes = sizeBytes;

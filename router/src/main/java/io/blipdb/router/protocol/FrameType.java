@@ -31,7 +31,10 @@ public enum FrameType {
     READY,
     /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
     MEMBERS,
-    /** To the router: precedes each challenge of a login, which another node can repeat from the bytes that follow. */
+    /**
+     * To the router: precedes each challenge of a login, which another node can repeat from the bytes that follow. From
+     * cluster version 4 also those of COM_CHANGE_USER, whose ticket the router returns between resumption and request.
+     */
     TICKET,
     /** To the router: bytes for the client that do not end the request. They use credit. */
     OUTPUT,

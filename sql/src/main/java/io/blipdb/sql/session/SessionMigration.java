@@ -1,8 +1,8 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.group.VersionRange;
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;

@@ -100,7 +100,8 @@ public final class SqlEngine implements AutoCloseable {
                 Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID),
                 true,
                 catalogService::hasRunningChange);
-        tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), false, (_, _) -> false);
+        tableLocks =
+                new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), false, (_, _) -> false);
         spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());

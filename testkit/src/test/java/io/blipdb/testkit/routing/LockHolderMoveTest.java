@@ -168,7 +168,8 @@ class LockHolderMoveTest {
     }
 
     private void assertLockLastsUntilCommit() {
-        assertThat(router.tryRequest(other, LOCK_QUERY + " NOWAIT").errorNumber()).isEqualTo(3572);
+        assertThat(router.tryRequest(other, LOCK_QUERY + " NOWAIT").errorNumber())
+                .isEqualTo(3572);
         router.executeRequest(holder, "UPDATE seat SET status = 9 WHERE id = 1; COMMIT");
         router.executeRequest(other, LOCK_QUERY + " NOWAIT");
     }

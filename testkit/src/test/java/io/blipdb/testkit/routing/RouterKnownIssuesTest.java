@@ -9,7 +9,6 @@ import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
-import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -81,20 +80,6 @@ class RouterKnownIssuesTest {
 
         assertThat(router.tryRequest(reader, "SELECT price FROM shop.seat").errorNumber())
                 .as("the error of the read")
-                .isZero();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "change_user_closes_routed_session", message = "the error of COM_CHANGE_USER.*but was: -1")
-    void changeOfUserOutlivesTheCrashOfItsNode() {
-        SimulatedClient client = router.openClient();
-        client.setAuthenticationSwitchListener(findNode(client)::kill);
-        // The user, a response of one byte, no database, collation 45, and a plugin that the account does not use.
-        CompletableFuture<Response> change = ScriptedRouter.sendCommand(
-                client, SimulatedClient.COM_CHANGE_USER, "root\0\1x\0-\0mysql_native_password\0");
-
-        assertThat(router.awaitResponse(change).errorNumber())
-                .as("the error of COM_CHANGE_USER")
                 .isZero();
     }
 

@@ -529,6 +529,27 @@ class SessionMoveFaultTest {
                 .containsExactly("1", "2", "3", "4");
     }
 
+    @ParameterizedTest
+    @CsvSource({"DO 1, true", "DO 1, false", "BEGIN; DELETE FROM job, true", "BEGIN; DELETE FROM job, false"})
+    void changeOfUserOutlivesItsNode(String sql, boolean isCrash) {
+        router.executeRequest(client, "SET @cart = 1; " + sql);
+        SimulatedNode node = cluster.getNodes().getNode(findClientNodeId());
+        client.setAuthenticationSwitchListener(
+                isCrash
+                        ? node::kill
+                        : () -> {
+                            var _ = ProcessFaults.pauseNode(node);
+                        });
+
+        // The user, a response of one byte, no database, collation 45, and a plugin that the account does not use.
+        CompletableFuture<Response> change = ScriptedRouter.sendCommand(
+                client, SimulatedClient.COM_CHANGE_USER, "root\0\1x\0-\0mysql_native_password\0");
+
+        assertThat(router.awaitResponse(change).errorNumber()).isZero();
+        assertThat(router.executeRequest(client, "SELECT ISNULL(@cart); SELECT id FROM test.job FOR UPDATE NOWAIT"))
+                .containsExactly("1", "1");
+    }
+
     @Test
     void greetedLoginMovesToAFullNode() {
         Supplier<List<Integer>> connectionCounts =

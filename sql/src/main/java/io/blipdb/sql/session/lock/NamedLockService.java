@@ -68,7 +68,10 @@ public final class NamedLockService implements AutoCloseable {
      * @param retainsLocks tells whether the rows of a connection id stay valid without their session and member
      */
     public NamedLockService(
-            TransactionManager transactionManager, byte[] keyPrefix, boolean areLocksMovable, BiPredicate<Transaction, Long> retainsLocks) {
+            TransactionManager transactionManager,
+            byte[] keyPrefix,
+            boolean areLocksMovable,
+            BiPredicate<Transaction, Long> retainsLocks) {
         this.areLocksMovable = areLocksMovable;
         this.retainsLocks = retainsLocks;
         this.keyPrefix = keyPrefix;
