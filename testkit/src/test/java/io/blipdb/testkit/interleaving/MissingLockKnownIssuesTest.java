@@ -45,7 +45,7 @@ class MissingLockKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "skip_locked_misses_new_rows", message = "the locked rows.*\\[\\]")
     void skipLockedSeesACommitAfterTheSnapshot() {
-        cluster.executeScript(first, "BEGIN; SELECT id FROM event");
+        cluster.executeScript(first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT id FROM booking");
         cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
 
         Response read = cluster.executeStatement(first, "SELECT id FROM booking WHERE seat = 7 FOR UPDATE SKIP LOCKED");
