@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Rehearses a dump and restore: it only reads the source, and executes what a dump would contain on a scratch database in
- * memory. So the engine's own errors and warnings are the findings, and there is no second list of rules.
+ * memory. So the engine's own errors and warnings are the findings, apart from {@link MariaDbDifferences}.
  */
 public final class MigrationCheck {
     private static final ImmutableSet<String> SYSTEM_DATABASES =

@@ -1,6 +1,7 @@
 package io.blipdb.server.migration;
 
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.parser.SqlText;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,16 +10,40 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Short statements on the source or on the scratch database. */
 final class Queries {
+    /** A quoted identifier or a string literal, as SHOW CREATE prints them. */
+    static final Pattern QUOTED_TOKEN = Pattern.compile("(?s)`[^`]*+`|'(?:[^'\\\\]++|\\\\.|'')*+'");
+
     private Queries() {}
 
     static void executeStatement(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
-            statement.execute(sql);
+            statement.execute(SqlText.hasRawBytes(sql) ? encodeBinaryLiterals(sql) : sql);
         }
+    }
+
+    /** The driver sends only UTF-8, so a literal with other bytes becomes a hexadecimal one. */
+    private static String encodeBinaryLiterals(String sql) {
+        return QUOTED_TOKEN
+                .matcher(sql)
+                .replaceAll(token -> token.group().startsWith("'") && SqlText.hasRawBytes(token.group())
+                        ? SqlText.formatHexadecimalLiteral(token.group())
+                        : Matcher.quoteReplacement(token.group()));
+    }
+
+    /** Keeps the bytes that are not UTF-8, such as those of a binary default in a definition. */
+    private static String readText(ResultSet result, int column) throws SQLException {
+        String text = Objects.toString(result.getString(column), "");
+        if (text.indexOf(SqlText.REPLACEMENT_CHARACTER) < 0) {
+            return text;
+        }
+        byte[] bytes = result.getBytes(column);
+        return SqlText.decode(bytes, 0, bytes.length);
     }
 
     /** Returns the text of each value, which is empty for NULL. */
@@ -31,7 +56,7 @@ final class Queries {
             for (ResultSet result = statement.executeQuery(); result.next(); ) {
                 List<String> row = new ArrayList<>();
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(Objects.toString(result.getString(column), ""));
+                    row.add(readText(result, column));
                 }
                 rows.add(row);
             }

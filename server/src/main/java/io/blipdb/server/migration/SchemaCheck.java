@@ -63,6 +63,7 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
                 String name = quoteName(database, object.getLast());
                 String subject = Ascii.toLowerCase(kind) + " " + name;
                 for (String sql : readStatements(subject, "SHOW CREATE " + kind + " " + name, "CREATE ")) {
+                    reportMariaDbDifferences(subject, sql);
                     if (kind.equals("VIEW")) {
                         views.add(new Definition(subject, database, sql));
                     } else if (loadStatement(subject, sql) && kind.equals("TABLE")) {
@@ -73,6 +74,13 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
         }
         loadViews(views);
         return tables;
+    }
+
+    private void reportMariaDbDifferences(String subject, String definition) throws SQLException {
+        if (source.getMetaData().getDatabaseProductVersion().contains("MariaDB")) {
+            MariaDbDifferences.listDifferences(definition)
+                    .forEach(message -> findings.accept(new Finding(Severity.DIFFERS, subject, message)));
+        }
     }
 
     void loadAccounts() throws SQLException {

@@ -88,6 +88,11 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
     @Override
     protected Serializable deserializeCell(ColumnType type, int metadata, int length, ByteArrayInputStream input)
             throws IOException {
+        if ((metadata & CompressedColumns.METADATA_FLAG) != 0) {
+            return CompressedColumns.decompressValue(
+                    (byte[]) deserializeCell(type, metadata - CompressedColumns.METADATA_FLAG, length, input),
+                    memoryReserver);
+        }
         return switch (type) {
             case YEAR -> {
                 int year = input.readInteger(1);

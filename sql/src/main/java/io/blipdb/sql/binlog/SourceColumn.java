@@ -43,6 +43,10 @@ public final class SourceColumn {
             metadata = (metadata & 0xFF) | ((~metadata >> 4) & 0x300);
         }
         sourceType = TableMaps.findRealType(table, index);
+        if ((metadata & CompressedColumns.METADATA_FLAG) != 0) {
+            // The length of a compressed VARCHAR includes the header byte.
+            metadata -= CompressedColumns.METADATA_FLAG + (sourceType == ColumnType.VARCHAR ? 1 : 0);
+        }
         if (!matchesType(metadata)) {
             throw createError("is %s here, which differs from %s with metadata %d on the source"
                     .formatted(type, sourceType, metadata));

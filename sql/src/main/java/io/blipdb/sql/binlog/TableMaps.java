@@ -35,11 +35,16 @@ final class TableMaps {
         input.read(input.readInteger(1) + 1); // The database.
         input.read(input.readInteger(1) + 1); // The table.
         int columnCount = input.readPackedInteger();
+        int typesOffset = body.length - input.available();
         input.read(columnCount); // The types.
         input.read(input.readPackedInteger()); // Their parameters.
         input.read(Math.ceilDiv(columnCount, Byte.SIZE)); // The nullability.
-        TableMapEventData table = new TableMapEventDataDeserializer()
-                .deserialize(new ByteArrayInputStream(Arrays.copyOf(body, body.length - input.available())));
+        byte[] requiredFields = Arrays.copyOf(body, body.length - input.available());
+        BitSet compressedColumns = CompressedColumns.replaceTypeCodes(requiredFields, typesOffset, columnCount);
+        TableMapEventData table =
+                new TableMapEventDataDeserializer().deserialize(new ByteArrayInputStream(requiredFields));
+        compressedColumns.stream()
+                .forEach(index -> table.getColumnMetadata()[index] |= CompressedColumns.METADATA_FLAG);
         var metadata = new TableMapEventMetadata();
         while (input.available() > 0) {
             int fieldType = input.readInteger(1);

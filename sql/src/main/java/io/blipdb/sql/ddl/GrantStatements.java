@@ -67,6 +67,8 @@ final class GrantStatements {
         PrivilegeScope scope = resolveScope(statement.level(), context);
         Set<Privilege> privileges = parsePrivileges(statement.privileges(), scope.getLevel());
         boolean revokesAll = statement.privileges().contains("ALL");
+        // MariaDB ignores privileges that a grant lacks, and its REVOKE ALL ON *.* affects only the global level.
+        boolean isFromMariaDb = context.session().isFromMariaDb();
         checkGrantable(context, privileges, statement.selectColumns(), scope);
         context.executeEdit(editor -> {
             for (UserName user : statement.users()) {
@@ -87,14 +89,16 @@ final class GrantStatements {
                                 .map(PrivilegeScope::column)
                                 .anyMatch(column::equalsIgnoreCase));
                 if (scope.database() != null
-                        && (held.isEmpty() || !hasColumns || !(revokesAll || held.containsAll(privileges)))) {
+                        && (held.isEmpty()
+                                || !hasColumns
+                                || !(revokesAll || isFromMariaDb || held.containsAll(privileges)))) {
                     throw scope.table() == null
                             ? new SqlException(ErrorCode.NONEXISTING_GRANT, user.user(), user.host())
                             : new SqlException(
                                     ErrorCode.NONEXISTING_TABLE_GRANT, user.user(), user.host(), scope.table());
                 }
                 editor.putAccount(
-                        revokesAll && scope.database() == null
+                        revokesAll && scope.database() == null && !isFromMariaDb
                                 ? account.withGrants(List.of(), account.roles())
                                 : account.withPrivileges(scope, Sets.difference(granted, privileges)));
             }
@@ -133,7 +137,9 @@ final class GrantStatements {
         context.executeEdit(editor -> {
             for (UserName user : users) {
                 Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
-                editor.putAccount(account.withGrants(List.of(), account.roles()));
+                // Only MariaDB also revokes the roles.
+                editor.putAccount(
+                        account.withGrants(List.of(), context.session().isFromMariaDb() ? List.of() : account.roles()));
             }
         });
     }

@@ -77,7 +77,8 @@ final class TableStatements {
                     ? temporarySource
                     : editor.getOriginalCatalog()
                             .getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
-            Table table = editor.buildTable(TableDraft.copyOf(source, name), null);
+            Table table = editor.buildTable(
+                    TableDraft.copyOf(source, name, context.session().isFromMariaDb()), null);
             if (temporarySource != null) {
                 logDefinition(editor, table, statement.ifExists(), context);
             }

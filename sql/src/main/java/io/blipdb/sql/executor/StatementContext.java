@@ -107,6 +107,11 @@ public interface StatementContext extends EvaluationContext {
         return false;
     }
 
+    /** Returns whether the statement comes from a followed MariaDB. */
+    default boolean isFromMariaDb() {
+        return false;
+    }
+
     /** Extends a WRITE lock of this session on {@code oldName} to the name that the table is about to get. */
     void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName);
 

@@ -18,6 +18,9 @@ public interface ApplierSession extends AutoCloseable {
     /** Commits {@code events} in one transaction with the writes of {@code bookkeeping}, which precedes them and may run repeatedly. */
     void applyRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping);
 
+    /** Selects MariaDB's meaning for the statements whose effect there has no syntax here. */
+    void setSourceMariaDb(boolean isMariaDb);
+
     void executeText(String sql, DefinitionListener listener);
 
     /** Returns the catalog after a read barrier. */

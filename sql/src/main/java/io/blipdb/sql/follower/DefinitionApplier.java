@@ -74,6 +74,7 @@ final class DefinitionApplier {
     }
 
     private void applySettings(QueryEvent query, long timestampMillis) {
+        session.setSourceMariaDb(query.settings().isMariaDb());
         // For CREATE DATABASE, the event names the new database.
         if (session.readCatalog().findDatabase(query.database()) != null) {
             executeSetting("USE " + SqlQuoting.quoteIdentifier(query.database()));

@@ -214,7 +214,7 @@ final class SourceApplier implements Runnable {
                     return true;
                 });
                 applier.executeDefinition(
-                        JsonChecks.addActions(definition, catalog), origin.gtid(), origin.timestampMillis());
+                        ImpliedActions.addActions(definition, catalog), origin.gtid(), origin.timestampMillis());
             }
             return definition;
         } catch (SqlException failure) {

@@ -129,7 +129,7 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
         }
     }
 
-    private static ParserOptions getParserOptions(QueryEvent event) {
+    static ParserOptions getParserOptions(QueryEvent event) {
         return ParserOptions.ofModes(event.listSqlModes()::contains);
     }
 }

@@ -120,7 +120,7 @@ final class ColumnParser {
             expressionDefault = isAtExpressionDefault(tokens);
             defaultValue = tokens.parseTracked(ColumnParser::parseDefault);
         } else if (tokens.acceptSequence("ON", "UPDATE")) {
-            onUpdate = parseCurrentTime(tokens);
+            onUpdate = tokens.parseTracked(ColumnParser::parseCurrentTime);
         } else if (tokens.accept("AUTO_INCREMENT")) {
             // It overrides a preceding NULL.
             if (Boolean.TRUE.equals(nullable)) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -116,6 +117,8 @@ final class DefinitionTranslator {
             return;
         }
         translateLargeObjectDefault(column);
+        translateCurrentTime(column.expressionDefault() ? null : column.defaultValue(), type);
+        translateCurrentTime(column.onUpdate(), type);
         String quotedName = SqlText.quoteIdentifier(column.name());
         if (type.name() == DataType.Name.JSON) {
             edits.add(new Edit(nameEnd, typeEnd, " LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin "));
@@ -156,6 +159,28 @@ final class DefinitionTranslator {
                 && column.type().name().name().matches(".*(TEXT|BLOB|JSON)")) {
             insertText(getRange(value).start(), "(");
             insertText(getRange(value).end(), ")");
+        }
+    }
+
+    /** MariaDB gives CURRENT_TIMESTAMP the precision of {@code type}, unless it has a lower one other than 0. */
+    private void translateCurrentTime(@Nullable StoredExpression value, DataType type) {
+        if (value == null
+                || !(value.expression() instanceof ExpressionNode.FunctionCall call)
+                || (type.name() != DataType.Name.DATETIME && type.name() != DataType.Name.TIMESTAMP)) {
+            return;
+        }
+        long precision = !call.arguments().isEmpty()
+                        && call.arguments().getFirst() instanceof ExpressionNode.Literal(var _, Number number)
+                ? number.longValue()
+                : 0;
+        long columnPrecision = requireNonNullElse(type.length(), 0L);
+        if (precision != columnPrecision) {
+            edits.add(new Edit(
+                    getRange(value).start(),
+                    getRange(value).end(),
+                    precision == 0 || precision > columnPrecision
+                            ? "CURRENT_TIMESTAMP(" + columnPrecision + ")"
+                            : "(NOW(" + precision + "))"));
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.util.HexFormat;
 
 /**
  * Lossless conversion between the bytes of a statement and a string. Dumps and drivers put arbitrary bytes in string
@@ -13,7 +14,7 @@ import java.nio.charset.CharsetDecoder;
  */
 public final class SqlText {
     private static final int RAW_BYTE_BASE = 0xDC00;
-    static final char REPLACEMENT_CHARACTER = 0xFFFD;
+    public static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
     public static final int MAX_NAME_LENGTH = 64;
 
@@ -58,6 +59,12 @@ public final class SqlText {
 
     public static String quoteIdentifier(String identifier) {
         return "`" + identifier.replace("`", "``") + "`";
+    }
+
+    /** Returns a literal with the same bytes as the string literal {@code quotedText}, which may have backslash escapes. */
+    public static String formatHexadecimalLiteral(String quotedText) {
+        byte[] bytes = encode(TokenValues.unquote(quotedText, 0, quotedText.length(), true));
+        return " X'" + HexFormat.of().formatHex(bytes) + "'";
     }
 
     public static boolean hasRawBytes(String text) {

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The part of {@link SourceDialect#translateStatement} that needs no syntax tree. It also removes comments. */
 final class TokenTranslator {
@@ -21,6 +22,9 @@ final class TokenTranslator {
     /** What MySQL's dumps put into version comments that MariaDB skips. It lacks the syntax, and no value depends on it. */
     private static final Pattern MYSQL_ONLY_CLAUSE = Pattern.compile(
             "(?i)(?<=/\\*!800\\d\\d )((DEFAULT )?ENCRYPTION='N'|(?<=80000 )INVISIBLE|NOT ENFORCED|SRID \\d+) \\*/");
+
+    private static final Pattern COMPRESSIBLE_TYPE =
+            Pattern.compile("(?i)(TINY|MEDIUM|LONG)?(TEXT|BLOB)|VAR(CHAR|BINARY)");
 
     private final SourceDialect dialect;
     private final List<Lexeme> lexemes = new ArrayList<>();
@@ -60,6 +64,8 @@ final class TokenTranslator {
                 replaceCurrentUser(index);
             } else if (dialect.isMariaDb() && matchesAt(index, "FOREIGN", "KEY") && !matchesAt(index - 1, "DROP")) {
                 nameForeignKey(index);
+            } else if (dialect.isMariaDb() && isCompressionAttribute(index)) {
+                removeCompressionAttribute(index);
             } else if (dialect.isForMariaDb() && namesDefaultCollation(index)) {
                 replaceText(index, requireNonNull(dialect.utf8mb4Collation()));
             } else if (!dialect.isForMariaDb() && requiresInstantAlgorithm(index)) {
@@ -67,9 +73,62 @@ final class TokenTranslator {
                 replaceText(index, "DEFAULT");
             }
         }
+        if (dialect.isMariaDb() && isAccountStatement) {
+            translateMariaDbAccountClauses();
+        }
+        if (dialect.isMariaDb() && isUnconditionalTableDrop()) {
+            // MariaDB drops the tables that exist, and logs all the names without the error for the others.
+            replaceText(1, lexemes.get(1).text() + " IF EXISTS ");
+        }
         var text = new StringBuilder();
         lexemes.forEach(lexeme -> text.append(lexeme.separator()).append(lexeme.text()));
         return text.toString();
+    }
+
+    /** The attribute follows a column's name and type. In {@code CHANGE text compressed}, both words are names. */
+    private boolean isCompressionAttribute(int index) {
+        int typeIndex = index - (matchesAt(index - 1, ")") ? 4 : 1);
+        return matchesAt(index, "COMPRESSED")
+                && (matchesAt(1, "TABLE") || matchesAt(1, "OR", "REPLACE", "TABLE"))
+                && typeIndex > 0
+                && COMPRESSIBLE_TYPE.matcher(lexemes.get(typeIndex).text()).matches()
+                && Stream.of("CHANGE", "COLUMN", "EXISTS").noneMatch(keyword -> matchesAt(typeIndex - 1, keyword));
+    }
+
+    private void removeCompressionAttribute(int index) {
+        replaceText(index, "");
+        if (matchesAt(index + 1, "=", "zlib")) {
+            replaceText(index + 1, "");
+            replaceText(index + 2, "");
+        }
+    }
+
+    private boolean isUnconditionalTableDrop() {
+        return (matchesAt(0, "DROP", "TABLE") || matchesAt(0, "DROP", "SEQUENCE"))
+                && !matchesAt(2, "IF")
+                && lexemes.stream().anyMatch(lexeme -> lexeme.text().equals(","));
+    }
+
+    private void translateMariaDbAccountClauses() {
+        if (matchesAt(0, "SET", "PASSWORD", "FOR") && matchesAt(lexemes.size() - 2, "=")) {
+            // The string is a hash for MariaDB, and the password itself for MySQL.
+            replaceText(0, "ALTER");
+            replaceText(1, "USER");
+            replaceText(2, "");
+            replaceText(lexemes.size() - 2, " IDENTIFIED BY PASSWORD ");
+        } else if (matchesAt(0, "SET", "DEFAULT", "ROLE", "'NONE'")) {
+            replaceText(3, "NONE");
+        }
+        for (int index = 0; index < lexemes.size(); index++) {
+            if ((matchesAt(index, "USING") || matchesAt(index, "AS"))
+                    && matchesAt(index + 1, "PASSWORD", "(")
+                    && matchesAt(index + 4, ")")) {
+                replaceText(index, "BY");
+                replaceText(index + 1, "");
+                replaceText(index + 2, " ");
+                replaceText(index + 4, " ");
+            }
+        }
     }
 
     private boolean namesDefaultCollation(int index) {

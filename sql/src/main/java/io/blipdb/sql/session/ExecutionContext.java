@@ -569,6 +569,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public boolean isFromMariaDb() {
+        return session.getClient() instanceof InternalSession applier && applier.isSourceMariaDb();
+    }
+
+    @Override
     public void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName) {
         Duration timeout = Duration.ofSeconds(state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
         if (!getTableLocks().lockNewName(oldName, newName, timeout, this::sleepInterruptibly)) {

@@ -31,6 +31,7 @@ final class InternalSession implements ApplierSession, Client {
     private final Session session;
     private volatile CompletableFuture<Boolean> response = new CompletableFuture<>();
     private volatile DefinitionListener listener = (_, _, _) -> {};
+    private volatile boolean isSourceMariaDb;
 
     InternalSession(SqlEngine engine, ScheduledExecutorService eventLoop, AccountIdentity account) {
         this.engine = engine;
@@ -67,6 +68,15 @@ final class InternalSession implements ApplierSession, Client {
         } finally {
             control.endPhase();
         }
+    }
+
+    @Override
+    public void setSourceMariaDb(boolean isMariaDb) {
+        isSourceMariaDb = isMariaDb;
+    }
+
+    boolean isSourceMariaDb() {
+        return isSourceMariaDb;
     }
 
     @Override

@@ -13,6 +13,30 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MariaDbMigrationCheckTest {
     @Test
+    void onlyDefinitionsThatDifferAreReported(@TempDir Path directory) throws Exception {
+        try (var source = new SourceServer(Product.MARIADB, directory.resolve("source"))) {
+            source.executeSql("""
+                    CREATE DATABASE shop;
+                    CREATE TABLE shop.pass (`owner's` BINARY(4) DEFAULT 0xFF275C80 COMMENT ' COMPRESSED*/');
+                    CREATE TABLE shop.mail (body TEXT COMPRESSED);
+                    CREATE TABLE shop.sale (document JSON);
+                    CREATE VIEW shop.label AS SELECT 'json_value(' AS json_text;
+                    CREATE VIEW shop.flag AS SELECT JSON_VALUE('{"paid": true}', '$.paid') AS paid""");
+            List<String> findings = new CopyOnWriteArrayList<>();
+            var check = new MigrationCheck(
+                    () -> DriverManager.getConnection("jdbc:mariadb://127.0.0.1:" + source.getPort() + "/", "root", ""),
+                    finding -> findings.add(finding.severity() + " " + finding.subject()));
+
+            assertThat(check.checkSource(List.of("shop"), Long.MAX_VALUE, 1)).isZero();
+
+            assertThat(findings)
+                    .filteredOn(finding -> finding.contains("`shop`."))
+                    .containsExactlyInAnyOrder(
+                            "DIFFERS table `shop`.`mail`", "DIFFERS table `shop`.`sale`", "DIFFERS view `shop`.`flag`");
+        }
+    }
+
+    @Test
     void rowWithASurrogatePairFails(@TempDir Path directory) throws Exception {
         try (var source = new SourceServer(Product.MARIADB, directory.resolve("source"))) {
             source.executeSql("""

@@ -43,7 +43,7 @@ class MigrationKnownIssuesTest {
     void viewWithAnotherResultIsReported() throws Exception {
         String script = """
                 CREATE DATABASE report;
-                CREATE VIEW report.flag AS SELECT JSON_VALUE('{"paid": true}', '$.paid') AS paid""";
+                CREATE VIEW report.flag AS SELECT CAST('2020-01-01 10:00:00.9' AS DATETIME) AS paid""";
         mariaDb.executeSql(script);
         try (Connection source = mariaDb.openConnection();
                 Connection target = Operator.openConnection(node)) {
@@ -53,14 +53,6 @@ class MigrationKnownIssuesTest {
         }
 
         assertThat(checkDatabase("report")).as("the findings about the view").contains("`flag`");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "migrate_check_refuses_binary_default", message = "the findings about the table.*1067")
-    void tableWithABinaryDefaultPassesTheCheck() throws Exception {
-        mariaDb.executeSql("CREATE DATABASE gate; CREATE TABLE gate.pass (mask BINARY(2) DEFAULT 0xFF80)");
-
-        assertThat(checkDatabase("gate")).as("the findings about the table").doesNotContain("`pass`");
     }
 
     /** mydumper 0.10 takes {@code DEFAULT_GENERATED}, which MySQL 8 reports too, for a generated column. */

@@ -83,16 +83,9 @@ class ReplicationKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "ALTER TABLE seat MODIFY document JSON PARTITION BY HASH (id) PARTITIONS 2",
-                "ALTER TABLE seat RENAME COLUMN price TO cost",
-                "ALTER TABLE seat ADD note TEXT; ALTER TABLE seat ALTER note SET DEFAULT 'x'",
-                "CREATE TABLE sale (id INT PRIMARY KEY, sold_at DATETIME(6) DEFAULT CURRENT_TIMESTAMP)",
                 "CREATE TABLE draft ENGINE = Aria SELECT id FROM seat; CREATE TABLE sale ENGINE = InnoDB SELECT id FROM draft; ALTER TABLE sale ADD FOREIGN KEY (id) REFERENCES seat (id)"
             })
-    @ExpectedFailure(
-            issue = "follower_stops_at_mariadb_definitions",
-            message =
-                    "the follower's error.*(near ', DROP CONSTRAINT|cannot be dropped or renamed|Invalid default value|can't have a default value|engine ignores)")
+    @ExpectedFailure(issue = "follower_stops_at_mariadb_definitions", message = "the follower's error.*engine ignores")
     void definitionOfMariaDbIsFollowed(String script) throws Exception {
         try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
             followed.getSource().executeSql("""

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,7 @@ final class ConstraintDrafts {
                 && !TableExpressions.findColumnNames(text).stream().allMatch(ownColumn::equalsIgnoreCase)) {
             throw new SqlException(ErrorCode.COLUMN_CHECK_CONSTRAINT_REFERENCES_OTHER_COLUMN, name);
         }
-        checks.add(new CheckConstraint(name, text, definition.enforced(), null));
+        checks.add(new CheckConstraint(name, text, definition.enforced(), null, definition.name() != null));
     }
 
     /** Removes the checks of the column alone. Its key parts remain, because another column may take its name. */
@@ -144,14 +145,22 @@ final class ConstraintDrafts {
     }
 
     /** CREATE TABLE LIKE copies no foreign keys, and gives checks new names. */
-    void prepareCopy(String tableName) {
+    void prepareCopy(String tableName, boolean keepsExplicitNames) {
         foreignKeys.clear();
-        for (int i = 0; i < checks.size(); i++) {
+        Predicate<CheckConstraint> keepsName = check -> keepsExplicitNames && check.explicitlyNamed();
+        List<String> keptNames =
+                checks.stream().filter(keepsName).map(CheckConstraint::name).toList();
+        for (int i = 0, number = 1; i < checks.size(); i++, number++) {
             CheckConstraint check = checks.get(i);
-            checks.set(
-                    i,
-                    check.withName(
-                            tableName + (check.isDeclared() ? CHECK_INFIX + (i + 1) : PartitionBounds.NAME_SUFFIX)));
+            while (Identifiers.containsName(keptNames, tableName + CHECK_INFIX + number)) {
+                number++;
+            }
+            if (!keepsName.test(check)) {
+                checks.set(
+                        i,
+                        check.withName(
+                                tableName + (check.isDeclared() ? CHECK_INFIX + number : PartitionBounds.NAME_SUFFIX)));
+            }
         }
     }
 

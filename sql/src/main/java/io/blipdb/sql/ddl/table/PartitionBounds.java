@@ -34,14 +34,14 @@ final class PartitionBounds {
         Identifiers.checkDistinct(Lists.transform(scheme.partitions(), Partition::name), ErrorCode.SAME_NAME_PARTITION);
         String name = tableName + NAME_SUFFIX;
         if (scheme.isList()) {
-            return new CheckConstraint(name, formatMembership(scheme), true, scheme);
+            return new CheckConstraint(name, formatMembership(scheme), true, scheme, false);
         }
         List<String> key = scheme.key();
         List<String> bound = scheme.partitions().getLast().values().getFirst();
         // A condition that is not enforced still keeps the columns of the key from being dropped or renamed.
         return bound.getFirst().equals(Partitioning.MAXVALUE)
-                ? new CheckConstraint(name, formatRow(key) + " <=> " + formatRow(key), false, scheme)
-                : new CheckConstraint(name, formatUpperBound(key, bound), true, scheme);
+                ? new CheckConstraint(name, formatRow(key) + " <=> " + formatRow(key), false, scheme, false)
+                : new CheckConstraint(name, formatUpperBound(key, bound), true, scheme, false);
     }
 
     private static PartitionScheme extendScheme(PartitionScheme scheme, Partitioning change) {

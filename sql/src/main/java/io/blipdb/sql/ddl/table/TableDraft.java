@@ -90,10 +90,15 @@ public final class TableDraft {
 
     /** Returns the draft of {@code CREATE TABLE name LIKE table}. */
     public static TableDraft copyOf(Table table, QualifiedName name) {
+        return copyOf(table, name, false);
+    }
+
+    /** With {@code keepsCheckNames}, the explicit names of checks are copied, as in MariaDB. */
+    public static TableDraft copyOf(Table table, QualifiedName name, boolean keepsCheckNames) {
         TableDraft draft = of(table);
         draft.name = name;
         draft.collationVersion = CollationVersion.VERSION_2;
-        draft.constraints.prepareCopy(name.name());
+        draft.constraints.prepareCopy(name.name(), keepsCheckNames);
         return draft;
     }
 

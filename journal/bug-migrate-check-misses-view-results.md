@@ -1,0 +1,11 @@
+# `migrate check` misses results that differ from MariaDB's
+
+**Found by** independent tests. **Open** for views without JSON or regular expression functions.
+
+**Symptom.** Nothing was reported for a view with `JSON_VALUE` of a boolean, or with a `CAST` that MariaDB truncates and MySQL rounds. Nor for a JSON column, which loads as `LONGTEXT`: `JSON_OBJECT` and `JSON_SET` nest it as a document there and as a string here, which is MySQL's rule for text.
+
+**Cause.** The check only executes definitions.
+
+**Fix.** `MariaDbDifferences` reports JSON columns, and views with those functions. Comparing results would need all rows of a view's tables, but the scratch database holds one batch at a time in memory.
+
+**Tests.** `MariaDbMigrationCheckTest.onlyDefinitionsThatDifferAreReported`; for the open case, `MigrationKnownIssuesTest.viewWithAnotherResultIsReported`.

@@ -1,0 +1,123 @@
+package io.blipdb.sql.follower;
+
+import io.blipdb.sql.binder.table.TableExpressions;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Dialect;
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.parser.DefinitionEditor;
+import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.TableElement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/**
+ * Spells out what a definition of MariaDB implies for the table's current checks and columns. There, the check of a column is
+ * replaced with the column, every check follows a renamed column, and an unnamed check of the table is {@code CONSTRAINT_n}.
+ */
+final class ImpliedActions {
+    private static final Pattern GENERATED_NAME = Pattern.compile(".*_chk_\\d+");
+    private static final Pattern JSON_CONDITION = Pattern.compile("(?i)\\(?json_valid\\((`[^`]+`|\\w+)\\)\\)?");
+
+    private final DefinitionEditor editor;
+    private final Set<String> usedCheckNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+    private ImpliedActions(SourceDefinition definition) {
+        editor = new DefinitionEditor(definition.sql(), SourceDefinition.getParserOptions(definition.event()));
+    }
+
+    /** Returns {@code definition} with a text that also does to the table in {@code catalog} what the source implied. */
+    static SourceDefinition addActions(SourceDefinition definition, Catalog catalog) {
+        if (!definition.event().settings().isMariaDb()) {
+            return definition;
+        }
+        var implied = new ImpliedActions(definition);
+        switch (definition.statement()) {
+            case SchemaStatement.CreateTable create -> create.elements().forEach(implied::reserveCheckName);
+            case SchemaStatement.AlterTable alter ->
+                implied.translateAlteration(
+                        alter,
+                        catalog.getTable(definition.resolveTable(alter.name())),
+                        Dialect.fromVariables(catalog.getGlobalVariables()));
+            default -> {
+                return definition;
+            }
+        }
+        implied.editor.nameTableChecks(implied::generateCheckName);
+        return new SourceDefinition(definition.event(), implied.editor.formatStatement(), definition.statement());
+    }
+
+    private void translateAlteration(SchemaStatement.AlterTable alter, Table table, Dialect logDialect) {
+        Set<String> droppedCheckNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> redefinedColumnNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> newColumnNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (AlterAction action : DefinitionCheck.listActions(alter)) {
+            switch (action) {
+                case AlterAction.ChangeColumn change -> {
+                    redefinedColumnNames.add(change.oldName());
+                    newColumnNames.put(change.oldName(), change.column().name());
+                }
+                case AlterAction.RenameColumn(String oldName, String newName) -> newColumnNames.put(oldName, newName);
+                case AlterAction.DropConstraint(String name) -> droppedCheckNames.add(name);
+                case AlterAction.AddConstraint(TableElement element) -> reserveCheckName(element);
+                default -> {}
+            }
+        }
+        newColumnNames.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+        // The cluster's own log passes the text on. MariaDB has no name for a column's check, and MySQL has no IF
+        // EXISTS.
+        String dropPrefix = logDialect == Dialect.MARIADB ? "DROP CONSTRAINT IF EXISTS " : "DROP CONSTRAINT ";
+        List<String> actions = new ArrayList<>();
+        for (CheckConstraint check : table.getDeclaredChecks()) {
+            if (droppedCheckNames.contains(check.name())) {
+                continue;
+            }
+            usedCheckNames.add(check.name());
+            String quotedName = SqlQuoting.quoteIdentifier(check.name());
+            Set<String> columnNames = TableExpressions.findColumnNames(check.expression());
+            boolean isColumnCheck = columnNames.size() == 1 && isUnnamedOnSource(check);
+            if (isColumnCheck && redefinedColumnNames.containsAll(columnNames)) {
+                actions.add(dropPrefix + quotedName);
+            } else if (columnNames.stream().anyMatch(newColumnNames::containsKey)) {
+                actions.add(dropPrefix + quotedName);
+                actions.add("ADD %sCHECK (%s)"
+                        .formatted(
+                                isColumnCheck ? "" : "CONSTRAINT " + quotedName + " ",
+                                editor.formatExpression(check.expression(), newColumnNames)));
+            }
+        }
+        editor.prependActions(actions);
+        editor.parenthesizeDefaults(name -> table.getColumns().stream()
+                .anyMatch(column ->
+                        column.name().equalsIgnoreCase(name) && column.type().isLargeObject()));
+    }
+
+    /** A dump of BlipDB spells out the generated name of a JSON column's check. */
+    private static boolean isUnnamedOnSource(CheckConstraint check) {
+        return GENERATED_NAME.matcher(check.name()).matches()
+                && (!check.explicitlyNamed()
+                        || JSON_CONDITION.matcher(check.expression()).matches());
+    }
+
+    private void reserveCheckName(TableElement element) {
+        if (element instanceof TableElement.CheckDefinition check && check.name() != null) {
+            usedCheckNames.add(check.name());
+        }
+    }
+
+    private String generateCheckName() {
+        for (int number = 1; ; number++) {
+            String name = "CONSTRAINT_" + number;
+            if (usedCheckNames.add(name)) {
+                return name;
+            }
+        }
+    }
+}

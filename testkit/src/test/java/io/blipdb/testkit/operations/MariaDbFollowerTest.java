@@ -1,0 +1,220 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import io.blipdb.testkit.operations.SourceServer.Product;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A follower of MariaDB gets the accounts and definitions of its source. */
+class MariaDbFollowerTest {
+    private static final String PASSWORD = "secret";
+    private static final String QUERY = "SELECT id FROM shop.seat";
+
+    @AutoClose
+    private static FollowedSource followed;
+
+    @BeforeAll
+    static void startFollower(@TempDir Path directory) throws Exception {
+        followed = new FollowedSource(Product.MARIADB, directory, "UTC");
+    }
+
+    @BeforeEach
+    void resetObjects() throws Exception {
+        followed.startAt(followed.getSource().readLogEnd());
+        followScript("""
+                DROP DATABASE IF EXISTS shop;
+                DROP USER IF EXISTS seller@localhost;
+                DROP ROLE IF EXISTS sales;
+                CREATE DATABASE shop;
+                CREATE TABLE shop.seat (id INT PRIMARY KEY);
+                CREATE USER seller@localhost IDENTIFIED BY '%s'""".formatted(PASSWORD));
+    }
+
+    @Test
+    void changedPasswordIsAccepted() throws Exception {
+        followScript(
+                "GRANT SELECT ON shop.* TO seller@localhost; SET PASSWORD FOR seller@localhost = PASSWORD('changed')");
+
+        assertEqualErrorCodes("changed", QUERY);
+    }
+
+    @Test
+    void revocationOfAllPrivilegesIncludesRoles() throws Exception {
+        followScript("""
+                CREATE ROLE sales;
+                GRANT SELECT ON shop.* TO sales;
+                GRANT sales TO seller@localhost;
+                SET DEFAULT ROLE sales FOR seller@localhost;
+                REVOKE ALL PRIVILEGES, GRANT OPTION FROM seller@localhost""");
+
+        assertEqualErrorCodes(PASSWORD, QUERY);
+    }
+
+    @Test
+    void revocationOfGlobalPrivilegesKeepsDatabaseGrants() throws Exception {
+        followScript("GRANT SELECT ON shop.* TO seller@localhost; REVOKE ALL ON *.* FROM seller@localhost");
+
+        assertEqualErrorCodes(PASSWORD, QUERY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (price INT CHECK (price > 0)); ALTER TABLE sale MODIFY price INT CHECK (price >= 0)",
+                "CREATE TABLE sale (price INT, CHECK (price > 0)); ALTER TABLE sale DROP CONSTRAINT IF EXISTS CONSTRAINT_1",
+                "CREATE TABLE sale (price INT CHECK (price > 0)); ALTER TABLE sale RENAME COLUMN price TO cost; ALTER TABLE sale MODIFY cost INT",
+                "CREATE TABLE sale (price INT, CHECK (price > 0), CONSTRAINT CONSTRAINT_1 CHECK (price < 9)); ALTER TABLE sale DROP CONSTRAINT CONSTRAINT_2, ADD CHECK (price > 1); ALTER TABLE sale DROP CONSTRAINT CONSTRAINT_2",
+                "CREATE TABLE draft (price INT, CONSTRAINT positive CHECK (price > 0)); CREATE TABLE sale LIKE draft; ALTER TABLE sale DROP CONSTRAINT IF EXISTS positive"
+            })
+    void droppedCheckRefusesNoRow(String script) throws Exception {
+        followScript("GRANT INSERT ON shop.* TO seller@localhost; USE shop; " + script);
+
+        assertEqualErrorCodes(PASSWORD, "INSERT INTO shop.sale VALUES (0)");
+    }
+
+    @Test
+    void rowWithACompressedColumnIsFollowed() throws Exception {
+        followScript("CREATE TABLE shop.mail (id INT PRIMARY KEY, body TEXT)");
+
+        // The unlogged change leaves the definitions as the load of a dump does.
+        followScript("""
+                SET sql_log_bin = 0;
+                ALTER TABLE shop.mail MODIFY body TEXT COMPRESSED;
+                SET sql_log_bin = 1;
+                INSERT INTO shop.mail VALUES (1, 'text')""");
+
+        assertThat(executeSql(followed.getNode(), "SELECT body FROM shop.mail")).containsExactly("text");
+    }
+
+    @Test
+    void removalOfTheDefaultRoleIsFollowed() throws Exception {
+        followScript("SET DEFAULT ROLE NONE FOR seller@localhost");
+    }
+
+    @Test
+    void passwordFunctionOfAPluginIsFollowed() throws Exception {
+        followScript("ALTER USER seller@localhost IDENTIFIED VIA mysql_native_password USING PASSWORD('changed')");
+
+        assertEqualErrorCodes("changed", "SELECT 1");
+        assertEqualErrorCodes(PASSWORD, "SELECT 1");
+    }
+
+    @Test
+    void revocationIgnoresPrivilegesThatTheGrantLacks() throws Exception {
+        followScript(
+                "GRANT SELECT ON shop.* TO seller@localhost; REVOKE INSERT, SELECT ON shop.* FROM seller@localhost");
+
+        assertEqualErrorCodes(PASSWORD, QUERY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "REVOKE sales FROM seller@localhost; GRANT sales TO seller@localhost",
+                "DROP USER IF EXISTS sales"
+            })
+    @ExpectedFailure(issue = "follower_loses_role", message = "the client's error.*but was: 1142")
+    void defaultRoleStaysActive(String script) throws Exception {
+        followScript("""
+                CREATE ROLE sales;
+                GRANT SELECT ON shop.* TO sales;
+                GRANT sales TO seller@localhost;
+                SET DEFAULT ROLE sales FOR seller@localhost;
+                """ + script);
+
+        assertEqualErrorCodes(PASSWORD, QUERY);
+    }
+
+    @Test
+    void tableChecksFollowAChangedColumn() throws Exception {
+        followScript("""
+                CREATE TABLE shop.sale (price INT, CHECK (price > 0), CONSTRAINT sale_chk_1 CHECK (price < 9));
+                INSERT INTO shop.sale VALUES (1);
+                ALTER TABLE shop.sale CHANGE price cost BIGINT;
+                ALTER TABLE shop.sale MODIFY cost INT""");
+        executeSql(followed.getNode(), "STOP REPLICA");
+
+        assertThatThrownBy(() -> executeSql(followed.getNode(), "INSERT INTO shop.sale (cost) VALUES (0)"))
+                .hasMessageContaining("CONSTRAINT_1");
+        assertThatThrownBy(() -> executeSql(followed.getNode(), "INSERT INTO shop.sale (cost) VALUES (9)"))
+                .hasMessageContaining("sale_chk_1");
+    }
+
+    @Test
+    void everyFormatOfACompressedValueIsDecoded() throws Exception {
+        followScript("""
+                CREATE TABLE shop.mail (id INT PRIMARY KEY, title VARCHAR(255) COMPRESSED=zlib, body TEXT COMPRESSED, text INT);
+                ALTER TABLE shop.mail CHANGE text compressed INT;
+                INSERT INTO shop.mail VALUES (1, '', 'a', 1), (2, REPEAT('b', 255), REPEAT('c', 999), 2);
+                SET column_compression_zlib_wrap = ON;
+                UPDATE shop.mail SET body = REPEAT('d', 500) WHERE id = 2""");
+
+        assertThat(executeSql(followed.getNode(), "SELECT title, body FROM shop.mail ORDER BY compressed"))
+                .containsExactly("", "a", "b".repeat(255), "d".repeat(500));
+    }
+
+    @Test
+    void partlyFailedDropIsFollowed() throws Exception {
+        assertThatThrownBy(() -> followed.getSource().executeSql("DROP TABLE shop.seat, shop.missing"))
+                .hasMessageContaining("Unknown table");
+        followScript("CREATE TABLE shop.sale (id INT)");
+
+        assertThat(executeSql(followed.getNode(), "SHOW TABLES FROM shop")).containsExactly("sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seat MODIFY document JSON PARTITION BY HASH (id) PARTITIONS 2",
+                "ALTER TABLE seat RENAME COLUMN price TO cost",
+                "ALTER TABLE seat ADD note TEXT; ALTER TABLE seat ALTER note SET DEFAULT 'x'",
+                "CREATE TABLE sale (id INT PRIMARY KEY, sold_at DATETIME(6) DEFAULT CURRENT_TIMESTAMP)",
+            })
+    void definitionIsFollowed(String script) throws Exception {
+        followScript("""
+                USE shop;
+                CREATE OR REPLACE TABLE seat (id INT PRIMARY KEY, document JSON, price INT, CHECK (price > 0));
+                INSERT INTO seat VALUES (1, '{}', 1);
+                """ + script);
+    }
+
+    private void followScript(String script) throws Exception {
+        followed.getSource().executeSql(script);
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                .as("the follower's error")
+                .isEmpty();
+    }
+
+    /** Stops replication, and executes {@code sql} as the account seller on the source and on the follower. */
+    private void assertEqualErrorCodes(String password, String sql) throws SQLException {
+        executeSql(followed.getNode(), "STOP REPLICA");
+        int followerPort = followed.getNode().getMember().getSqlAddress().getPort();
+        assertThat(getErrorCode(followerPort, password, sql))
+                .as("the client's error")
+                .isEqualTo(getErrorCode(followed.getSource().getPort(), password, sql));
+    }
+
+    /** Returns 0 if both the login and {@code sql} succeed, and -1 for an error of the driver. */
+    private static int getErrorCode(int port, String password, String sql) {
+        try (Connection connection =
+                DriverManager.getConnection("jdbc:mysql://127.0.0.1:" + port, "seller", password)) {
+            executeSql(connection, sql);
+            return 0;
+        } catch (SQLException error) {
+            return error.getErrorCode() == 0 ? -1 : error.getErrorCode();
+        }
+    }
+}
