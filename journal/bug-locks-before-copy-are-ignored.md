@@ -7,7 +7,8 @@ MySQL 8.4 lets the first transaction finish.
 
 **Cause.** `TableLocks.commitLocksAfterRowLocks` locks only the current keyspace. An index records 16 former keyspaces, and release 0.2.0 neither writes nor reads them.
 
-**Fix.** `LOCK TABLES` and `DROP TABLE` lock the former keyspaces too. The 17th copy [waits for the keyspace that it omits](bug-new-key-ignores-row-locks.md).
-Nodes of release 0.2.0 cannot be changed, and are listed under that issue.
+**Fix.** `LOCK TABLES` and `DROP TABLE` lock the former keyspaces too.
 
-**Test.** `lockTablesWaitsForRowLockAfterCopy`, `dropWaitsForRowLockAfterCopy` and `lockExcludesAfterSeventeenCopies` of `TableCopyLockTest`.
+**Remains.** Nodes of release 0.2.0, and the 17th copy, whose wait for row locks was [undone](bug-primary-key-change-locks-free-rows.md).
+
+**Test.** `lockTablesWaitsForRowLockAfterCopy` and `dropWaitsForRowLockAfterCopy` of `TableCopyLockTest`. `lockExcludesAfterSeventeenCopies` is expected to fail.

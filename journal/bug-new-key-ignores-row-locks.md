@@ -6,11 +6,7 @@
 
 **Cause.** A lock has only the bytes of its key. The new key has other bytes, or no former keyspace.
 
-**Fix.** A converted primary key records no former keyspace, and the publication locks each primary keyspace that the new definition omits. It waits 0.5 s, and repeats after 2 s.
+**Open.** A publication that waits for the row locks was built, and [undone](bug-primary-key-change-locks-free-rows.md). Statements would have to compute each row's former keys instead.
+Only its own node knows the values of an uncommitted row, so for an added key either the change or unrelated inserts would have to wait for open writers.
 
-**Cost.** An attempt blocks the table's writers, who can deadlock behind it, and `NOWAIT` and `SKIP LOCKED` find its rows locked. Overlapping transactions of over 0.5 s can starve the change.
-
-**Remains.** Secondary keys, keys that the collation migration converts, and nodes of release 0.2.0. Only its own node knows the values of an uncommitted row, so for an added key either the change
-or unrelated inserts would have to wait for open writers. That was not built, since those are promised a replay instead.
-
-**Test.** `TableCopyLockTest.changeOfPrimaryKeyWaitsForRowLock`, and one expected failure there.
+**Test.** Two expected failures in `TableCopyLockTest`.

@@ -9,7 +9,7 @@
 **Fix.** An index records its former keyspaces, and statements respect the locks on their keys there. The lock table's rules are unchanged, so it needs no cluster version.
 Locking the table for the publication was rejected: one idle holder would block all writers behind that request.
 
-**Remains.** [Keys that the change adds, drops or converts](bug-new-key-ignores-row-locks.md), and nodes of earlier releases, which ignore the record.
+**Remains.** [Keys that the change adds, drops or converts](bug-new-key-ignores-row-locks.md), a transaction that outlasts 16 copies, and nodes of earlier releases, which ignore the record.
 
 **Test.** `TableCopyLockTest`.
 

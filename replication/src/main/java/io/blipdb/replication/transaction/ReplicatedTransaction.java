@@ -333,7 +333,8 @@ public final class ReplicatedTransaction implements Transaction {
                         range,
                         columnMask,
                         waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : kind,
-                        waitPolicy,
+                        // A plain scan skips no locked row, so it must not move the snapshot.
+                        mode == LockMode.PLAIN ? LockWaitPolicy.WAIT : waitPolicy,
                         mode == LockMode.CERTIFIED_AFTER_INSERTS);
     }
 

@@ -144,6 +144,28 @@ class QueueWorkerLockTest {
                 .containsExactly("5");
     }
 
+    /** The query counts the entries of both ranges, with scans that are as uncertified as those of SKIP LOCKED. */
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE-READ", "SERIALIZABLE"})
+    void plainQueryWithAChoiceOfIndexesKeepsTheSnapshot(String isolationLevel) {
+        String query = "SELECT MAX(done) FROM task WHERE priority BETWEEN 1 AND 70 AND batch BETWEEN 1 AND 2";
+        SimulatedConnection writer = beginTransaction(1);
+        cluster.executeStatement(
+                writer,
+                "CREATE TABLE task (id INT PRIMARY KEY, priority INT, batch INT, done INT, KEY (priority), KEY (batch))");
+        cluster.executeStatement(
+                writer,
+                IntStream.range(0, 3000)
+                        .mapToObj(id -> "(%d, %d, %d, 0)".formatted(id, id % 100, id / 30))
+                        .collect(joining(", ", "INSERT INTO task VALUES ", "")));
+        SimulatedConnection reader = beginTransaction(0, isolationLevel);
+        cluster.executeStatement(reader, "SELECT done FROM job WHERE id = 9");
+        cluster.executeStatement(writer, "UPDATE task SET done = 1 WHERE id = 61");
+        cluster.executeStatement(cluster.openConnection(0), "SELECT done FROM d.task WHERE id = 61");
+
+        assertThat(cluster.executeStatement(reader, query).listKeys()).containsExactly("0");
+    }
+
     @Test
     void restartKeepsLocksOfEarlierStatement() {
         SimulatedConnection holder = beginTransaction(0);

@@ -113,12 +113,25 @@ class TableCopyLockTest {
         assertWaiterError("SELECT id FROM t WHERE id > 8 FOR UPDATE", 1205);
     }
 
+    @Test
+    @ExpectedFailure(issue = "new_key_ignores_row_locks", message = "the error of the waiter")
+    void lockExcludesAfterConversionOfPrimaryKey() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        alterTable("MODIFY id VARCHAR(10)");
+
+        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
+    }
+
     @ParameterizedTest
     @CsvSource({"MODIFY id VARCHAR(10)", "'DROP PRIMARY KEY, ADD PRIMARY KEY (code)'"})
-    void changeOfPrimaryKeyWaitsForRowLock(String action) {
+    void changeOfPrimaryKeyLocksNoFreeRow(String action) {
         cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startDefinition("ALTER TABLE d.t " + action);
 
-        assertWaitsForHolder("ALTER TABLE d.t " + action);
+        assertThat(cluster.executeStatement(waiter, "SELECT id FROM t WHERE code = 80 FOR UPDATE SKIP LOCKED")
+                        .listKeys())
+                .containsExactly("8");
+        assertThat(cluster.awaitResult(change).errorNumber()).isZero();
     }
 
     @Test
@@ -149,13 +162,14 @@ class TableCopyLockTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "locks_before_copy_are_ignored", message = "the error of the waiter.*but was: 0")
     void lockExcludesAfterSeventeenCopies() {
         cluster.executeStatement(holder, LOCKING_READ);
-        for (int scale = 1; scale <= 16; scale++) {
+        for (int scale = 1; scale <= 17; scale++) {
             alterTable("MODIFY price DECIMAL(30, %d)".formatted(scale));
         }
 
-        assertWaitsForHolder("ALTER TABLE d.t " + COPY_ACTION);
+        assertWaiterError(LOCKING_READ, 1205);
     }
 
     @Test
@@ -163,7 +177,14 @@ class TableCopyLockTest {
         cluster.executeStatement(holder, LOCKING_READ);
         alterTable(COPY_ACTION);
 
-        assertWaitsForHolder("DROP TABLE d.t");
+        CompletableFuture<Response> response = startDefinition("DROP TABLE d.t");
+        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
+        assertThat(response).isNotDone();
+
+        cluster.executeStatement(waiter, "ROLLBACK");
+        cluster.executeScript(holder, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
+
+        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
     }
 
     @Test
@@ -193,20 +214,15 @@ class TableCopyLockTest {
                 .containsExactly("1");
     }
 
-    private void assertWaitsForHolder(String ddl) {
+    /** Returns once {@code ddl} has ended or waits for a lock. */
+    private CompletableFuture<Response> startDefinition(String ddl) {
         SimulatedConnection observer = cluster.openConnection(2);
         CompletableFuture<Response> response = cluster.openConnection(2).submitStatement(ddl);
         cluster.waitUntil(() -> response.isDone()
                 || !cluster.executeStatement(observer, "SELECT 1 FROM performance_schema.data_lock_waits")
                         .listKeys()
                         .isEmpty());
-        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
-        assertThat(response).isNotDone();
-
-        cluster.executeStatement(waiter, "ROLLBACK");
-        cluster.executeScript(holder, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
-
-        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
+        return response;
     }
 
     private void alterTable(String action) {

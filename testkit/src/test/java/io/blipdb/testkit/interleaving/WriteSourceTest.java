@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -102,6 +103,51 @@ class WriteSourceTest {
         assertThat(cluster.executeScript(writer, write + "; COMMIT; SELECT COUNT(*) FROM archive")
                         .listKeys())
                 .containsExactly(expectedCount);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "write_fails_for_changed_source", message = "the error of the write.*but was: 1213")
+    void writeCopiesARowThatChangedAfterItsPlainRead() {
+        cluster.executeScript(writer, "BEGIN; SELECT price FROM event");
+        cluster.executeStatement(other, "UPDATE event SET price = 20");
+
+        assertWriteError("INSERT INTO archive SELECT 2, price FROM event", 0);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "write_fails_for_changed_source", message = "the error of the write.*but was: 1213")
+    void writeCommitsDespiteALaterInsertIntoItsSource() {
+        cluster.executeScript(writer, "BEGIN; INSERT INTO archive SELECT id + 1, price FROM event");
+        var _ = startStatement(other, "INSERT INTO event VALUES (2, 20)");
+
+        assertWriteError("COMMIT", 0);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "parent_wait_differs_from_innodb", message = "the error of the write.*but was: 1213")
+    void childOfASecondParentPassesTheReaderOfTheFirst() {
+        cluster.executeScript(other, "INSERT INTO event VALUES (2, 20); BEGIN");
+        cluster.executeScript(writer, "BEGIN; INSERT INTO booking VALUES (1, 1)");
+        if (startStatement(other, "SELECT id FROM event FOR UPDATE").isDone()) {
+            var _ = startStatement(other, "SELECT id FROM booking WHERE event_id = 1 FOR UPDATE");
+        }
+
+        assertWriteError("INSERT INTO booking VALUES (2, 2)", 0);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "parent_wait_differs_from_innodb", message = "the error of the write.*but was: 1205")
+    void missingParentFailsDespiteAGapLock() {
+        cluster.executeScript(other, "BEGIN; SELECT id FROM event WHERE id = 2 FOR UPDATE");
+        cluster.executeScript(writer, "SELECT id FROM archive; SET innodb_lock_wait_timeout = 1");
+
+        assertWriteError("INSERT INTO booking VALUES (1, 2)", 1452);
+    }
+
+    private void assertWriteError(String sql, int expectedError) {
+        assertThat(cluster.awaitResult(writer.submitStatement(sql)).errorNumber())
+                .as("the error of the write")
+                .isEqualTo(expectedError);
     }
 
     /** Returns once {@code sql} has ended or waits for a lock. */

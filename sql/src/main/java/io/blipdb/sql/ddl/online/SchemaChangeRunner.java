@@ -8,7 +8,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
-import io.blipdb.replication.LockMode;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
@@ -37,11 +36,6 @@ import org.slf4j.LoggerFactory;
 final class SchemaChangeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeRunner.class);
     private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(1);
-
-    /** The table's writers queue behind a publication that waits for row locks, so it gives up early and pauses. */
-    private static final Duration ROW_LOCK_TIMEOUT = Duration.ofMillis(500);
-
-    private static final Duration PUBLICATION_RETRY_DELAY = Duration.ofSeconds(2);
 
     private final CatalogTransactions transactions;
     private final int groupId;
@@ -72,17 +66,12 @@ final class SchemaChangeRunner {
 
     /** Cancels the change if {@code interruptCheck} throws an {@link SqlException} before its publication commits. */
     boolean executeStep(Runnable interruptCheck) {
-        boolean isPublishing = false;
         try {
             if (commitBatch()) {
                 return true;
             }
-            isPublishing = true;
             publishChange(interruptCheck);
         } catch (TransactionException failure) {
-            if (isPublishing && failure.getReason() == TransactionException.Reason.LOCK_WAIT_TIMEOUT) {
-                pauseNanos = PUBLICATION_RETRY_DELAY.toNanos();
-            }
             switch (failure.getReason()) {
                 case NOT_PRIMARY, OUTCOME_UNKNOWN -> throw failure;
                 case DISK_FULL ->
@@ -223,23 +212,10 @@ final class SchemaChangeRunner {
                 // Its foreign keys are valid again only once all tables of the group are replaced.
                 editor.putTable(new Table(change.target()));
             } else {
-                lockUnrecordedKeyspaces(editor.getTransaction(), table, new Table(change.target()));
                 SchemaChanges.publishTarget(editor, table, change);
             }
             editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
         });
-    }
-
-    /** Waits for the row locks on {@code table} that statements on {@code target} would not find. */
-    private static void lockUnrecordedKeyspaces(Transaction transaction, Table table, Table target) {
-        List<Integer> recordedIds = target.getPrimaryIndex().listLockKeyspaceIds();
-        for (int keyspaceId : table.getPrimaryIndex().listLockKeyspaceIds()) {
-            if (!recordedIds.contains(keyspaceId)) {
-                transaction.setStatementKind(StatementKind.QUERY);
-                transaction.setLockWaitTimeout(ROW_LOCK_TIMEOUT);
-                transaction.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE);
-            }
-        }
     }
 
     private void endChange(

@@ -51,7 +51,7 @@ final class StorageAssignment {
         List<Index> assigned = new ArrayList<>();
         for (Index index : indexes) {
             List<Index> candidates = predecessors.get(EntryFormat.of(index, columns));
-            if (candidates.isEmpty() || (index.isPrimary() && hasConvertedKeys(index))) {
+            if (candidates.isEmpty()) {
                 assigned.add(index.withKeyspaceId(idAllocator.getAsInt()));
             } else {
                 Index predecessor = candidates.removeFirst();
@@ -60,13 +60,6 @@ final class StorageAssignment {
             }
         }
         return assigned;
-    }
-
-    private boolean hasConvertedKeys(Index index) {
-        return source != null
-                && index.getColumnPositions().stream()
-                        .map(columns::get)
-                        .anyMatch(new ColumnChanges(source, columns)::needsNewValues);
     }
 
     int assignAutoIncrementId(boolean reset) {
