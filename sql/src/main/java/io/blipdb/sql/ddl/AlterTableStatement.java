@@ -16,6 +16,7 @@ import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.ConditionalActions;
+import io.blipdb.sql.ddl.table.InPlaceChanges;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -159,7 +160,8 @@ final class AlterTableStatement {
         return context.transactions().manager().getClusterVersion() >= VersionRange.VERSION_4
                 && !context.session().isFromSource()
                 && !(editor.hasBinaryLog() && DefinitionContext.logsForMariaDb(editor))
-                && TableAlteration.convertsValues(table.getColumns(), target.getColumns())
+                && TableAlteration.convertsValues(
+                        table.getColumns(), InPlaceChanges.excludeColumns(table.getColumns(), target.getColumns()))
                 && generatedColumns.stream()
                         .anyMatch(column -> column.source().kind() == ValueSource.Kind.GENERATED_STORED
                                 && SessionDependencies.dependsOnTimeZone(column, target))

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the locks, implicit commits and session settings of DDL with those of a real MySQL 8.4. */
@@ -117,6 +118,30 @@ class DefinitionLockComparisonTest {
                 SET time_zone = '+09:00';
                 ALTER TABLE sale MODIFY price DECIMAL(12, 2);
                 SELECT sold_on FROM sale""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DOUBLE(10, 2) | DOUBLE
+            FLOAT(7, 2) | FLOAT(9, 2)
+            DOUBLE | DOUBLE UNSIGNED
+            DECIMAL(9, 2) UNSIGNED | DECIMAL(9, 2) ZEROFILL
+            DECIMAL(9, 2) | DECIMAL(10, 2)
+            ENUM('a', 'b') | ENUM('a', 'B', 'c')
+            ENUM('a', 'b') | ENUM('a', 'c')
+            SET('a', 'b') | SET('A', 'b')
+            SET('a', 'b') | SET('a')
+            VARCHAR(12) CHARSET utf8mb3 | VARCHAR(9)
+            VARCHAR(12) CHARSET utf8mb3 | VARCHAR(8)
+            VARCHAR(12) CHARSET latin1 | VARCHAR(9)""")
+    void storedColumnIsComputedOnlyIfMySqlCopiesTheTable(String oldType, String newType) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (code %s, sold_at TIMESTAMP, sold_on DATE AS (DATE(sold_at)) STORED);
+                SET time_zone = '+00:00';
+                INSERT INTO sale (sold_at) VALUES ('2024-01-01 20:00:00');
+                SET time_zone = '+09:00';
+                ALTER TABLE sale MODIFY code %s;
+                SELECT sold_on FROM sale""".formatted(oldType, newType));
     }
 
     private static void compareAfterLockedStatement(String holderSql, String otherSql) throws Exception {
