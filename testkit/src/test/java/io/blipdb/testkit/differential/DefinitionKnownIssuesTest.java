@@ -22,6 +22,35 @@ class DefinitionKnownIssuesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LOCK TABLES draft READ LOCAL; TRUNCATE draft",
+                "LOCK TABLES draft READ LOCAL; DROP TABLE seat",
+                "CREATE TEMPORARY TABLE report (id INT); LOCK TABLES report WRITE; DROP TABLE seat",
+                "LOCK TABLES draft WRITE, draft READ",
+                "LOCK TABLES draft WRITE; SELECT * FROM missing"
+            })
+    @ExpectedFailure(
+            issue = "lock_tables_accepts_refused_statement",
+            message = "MySQL: error (1066|1099|1100), BlipDB: (0 affected|error 1146)")
+    void lockTablesRefusesWhatMySqlRefuses(String script) throws Exception {
+        servers.assertSameResult("CREATE TABLE draft (id INT); CREATE TABLE seat (id INT); " + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RENAME TABLE seat TO hall_seat", "ALTER TABLE seat CHANGE id seat_id INT"})
+    @ExpectedFailure(
+            issue = "read_locked_child_refuses_parent_rename",
+            message = "MySQL: 0 affected, BlipDB: error 1099")
+    void parentIsRenamedWhileItsChildIsLockedForReading(String rename) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY);
+                CREATE TABLE ticket (id INT, FOREIGN KEY (id) REFERENCES seat (id));
+                LOCK TABLES seat WRITE, ticket READ;
+                %s""".formatted(rename));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"(note TEXT CHARSET missing)", "(note TEXT DEFAULT 'x')"})
     @ExpectedFailure(
             issue = "invalid_ddl_commits_unlike_mysql",

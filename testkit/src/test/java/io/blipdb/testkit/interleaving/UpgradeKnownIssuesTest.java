@@ -133,6 +133,18 @@ class UpgradeKnownIssuesTest {
                 .isZero();
     }
 
+    /** Release 0.2.0 accepts this row, so its tables may hold it. */
+    @Test
+    @ExpectedFailure(issue = "upgrade_changes_check_of_json_text", message = "the write.*but was: 3819")
+    void checkOfAnEarlierDefinitionComparesJsonTextExactly() {
+        cluster.executeScript(
+                first, "CREATE TABLE shop.sale (name VARCHAR(9), details JSON, CHECK (details->>'$.name' <> name))");
+
+        Response write = tryStatement(first, "INSERT INTO shop.sale VALUES ('ann', JSON_OBJECT('name', 'ANN'))");
+
+        assertThat(write.errorNumber()).as("the write").isZero();
+    }
+
     /** Stores a parent row and its child at cluster version 1, and returns once their tables are migrated. */
     private void migrateArtist() {
         cluster.executeScript(first, """

@@ -38,7 +38,8 @@ public final class InPlaceChanges {
         List<String> newMembers = newType.members();
         return newMembers.size() >= oldMembers.size()
                 && IntStream.range(0, oldMembers.size())
-                        .allMatch(index -> newType.collation().compare(oldMembers.get(index), newMembers.get(index)) == 0);
+                        .allMatch(index ->
+                                newType.collation().compare(oldMembers.get(index), newMembers.get(index)) == 0);
     }
 
     private static long getByteLength(SqlType type) {
