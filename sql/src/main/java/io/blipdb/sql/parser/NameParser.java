@@ -62,9 +62,15 @@ final class NameParser {
     /** Stops before {@code .*}, which the caller handles where it is legal. */
     static TableName parseTableName(TokenCursor tokens) {
         String first = parseIdentifier(tokens);
-        return !tokens.isAt(1, "*") && tokens.accept(".")
-                ? new TableName(requireDatabaseName(first), parseIdentifier(tokens))
-                : new TableName(null, first);
+        if (tokens.isAt(1, "*") || !tokens.accept(".")) {
+            return new TableName(null, first);
+        }
+        String name = parseIdentifier(tokens);
+        // MySQL reports the table's name before the database's.
+        if (name.isEmpty()) {
+            throw new SqlException(ErrorCode.WRONG_TABLE_NAME, name);
+        }
+        return new TableName(requireDatabaseName(first), name);
     }
 
     /** Parses {@code table} or {@code table.*}. */

@@ -10,6 +10,7 @@ import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.AccountName;
@@ -61,9 +62,9 @@ public final class CatalogEditor {
     private long addedBytes;
     private @Nullable LoggedStatement loggedStatement;
 
-    CatalogEditor(Transaction transaction, Catalog catalog, int clusterVersion) {
-        this.hasReachedVersion3 = clusterVersion >= VersionRange.VERSION_3;
-        this.hasReachedVersion4 = clusterVersion >= VersionRange.VERSION_4;
+    CatalogEditor(Transaction transaction, Catalog catalog, TransactionManager manager) {
+        this.hasReachedVersion3 = manager.hasReachedVersion3();
+        this.hasReachedVersion4 = manager.getClusterVersion() >= VersionRange.VERSION_4;
         this.transaction = transaction;
         this.catalog = catalog;
         byte[] storedId = transaction.get(CatalogKeys.encodeNextIdKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);

@@ -123,7 +123,7 @@ public record CatalogTransactions(
     }
 
     private CatalogEditor createEditor(Transaction transaction) {
-        return new CatalogEditor(transaction, cache.getCatalog(transaction), manager.getClusterVersion());
+        return new CatalogEditor(transaction, cache.getCatalog(transaction), manager);
     }
 
     private <T> T applyEdit(CatalogEditor editor, Function<CatalogEditor, T> body) {

@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
@@ -41,7 +40,7 @@ class TableLockDeadlockTest {
         try (Transaction drop = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
             drop.setLockWaitTimeout(DROP_TIMEOUT);
             CatalogEditor editor = BlockingTransactions.executeStatement(
-                    drop, _ -> new CatalogEditor(drop, cache.getCatalog(drop), VersionRange.VERSION_4));
+                    drop, _ -> new CatalogEditor(drop, cache.getCatalog(drop), manager));
             lock = startWaitingLock();
             BlockingTransactions.executeStatement(drop, _ -> {
                 new TableEdits(editor).dropTables(List.of(new QualifiedName("test", "t")), true);
