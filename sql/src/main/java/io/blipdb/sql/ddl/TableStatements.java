@@ -160,7 +160,7 @@ final class TableStatements {
                     throw new SqlException(ErrorCode.TRUNCATE_ILLEGAL_FK, key.formatForError());
                 }
             }
-            editor.putTable(editor.buildTable(TableDraft.of(table), null));
+            editor.putTable(editor.buildTable(TableDraft.ofTruncated(table), null));
         });
     }
 

@@ -100,6 +100,19 @@ class GeneratedTextTest {
     }
 
     @Test
+    void truncatedChildComputesTheKeyOfItsEarlierParent() {
+        String columns = "code INT(4) ZEROFILL, label VARCHAR(9) AS (code) STORED UNIQUE";
+        client.execute("CREATE TABLE seat (" + columns + "); INSERT INTO seat (code) VALUES (49)");
+        client.execute("CREATE TABLE ticket (" + columns + ", FOREIGN KEY (label) REFERENCES seat (label))");
+
+        clusterVersion = VersionRange.VERSION_4;
+        client.execute("TRUNCATE ticket");
+        client.execute("INSERT INTO ticket (code) VALUES (49)");
+
+        assertThat(client.queryRow("SELECT label FROM ticket")).isEqualTo("0049");
+    }
+
+    @Test
     void queryDoesNotReadAnIndexOfEarlierComparisons() {
         String expression = "STRCMP(details->>'$.name', name)";
         client.execute("CREATE TABLE sale (name VARCHAR(9), details JSON, KEY is_equal ((" + expression + ")))");

@@ -56,6 +56,7 @@ public final class TableDraft {
     private DeclaredStorage declaredStorage = DeclaredStorage.DEFAULT;
     private int nextSlot;
     private boolean resetsAutoIncrement;
+    private boolean keepsColumnRules;
 
     public TableDraft(QualifiedName name, Collation collation) {
         this.name = name;
@@ -99,6 +100,13 @@ public final class TableDraft {
         draft.name = name;
         draft.collationVersion = CollationVersion.VERSION_2;
         draft.constraints.prepareCopy(name.name(), keepsCheckNames);
+        return draft;
+    }
+
+    /** Returns the draft of {@code TRUNCATE table}. Its generated columns keep their rules, for their foreign keys. */
+    public static TableDraft ofTruncated(Table table) {
+        TableDraft draft = of(table);
+        draft.keepsColumnRules = true;
         return draft;
     }
 
@@ -230,7 +238,7 @@ public final class TableDraft {
     private void assignRules(@Nullable Table source, boolean hasCurrentRules) {
         ColumnChanges changes = source == null ? null : new ColumnChanges(source, List.copyOf(columns));
         columns.replaceAll(column -> {
-            if (!column.isGenerated()) {
+            if (!column.isGenerated() || (keepsColumnRules && !column.isHidden())) {
                 return column;
             }
             Column oldColumn = changes == null ? null : changes.findUnchangedColumn(column);
