@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReference;
@@ -11,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the value of {@link Log#writeHint} in two slots of one file that are overwritten in turn, so a crash tears at
- * most the newer value.
+ * most the newer value. The file stays open, because client connections may take all other file descriptors.
  *
  * <p>Slot layout: checksum, length, generation, value.
  */
-final class HintStore {
+final class HintStore implements Closeable {
     static final String FILE_NAME = "hint";
 
     private static final int SLOT_COUNT = 2;
@@ -26,6 +27,7 @@ final class HintStore {
 
     private final LogDirectory directory;
     private final LogExecutors executors;
+    private final LogFile file;
     private final AtomicReference<byte @Nullable []> pendingHint = new AtomicReference<>();
     private byte[] recoveredHint = {};
     private long generation;
@@ -34,7 +36,8 @@ final class HintStore {
     HintStore(LogDirectory directory, LogExecutors executors) throws IOException {
         this.directory = directory;
         this.executors = executors;
-        try (LogFile file = directory.openFile(FILE_NAME)) {
+        file = directory.openFile(FILE_NAME);
+        try {
             for (int index = 0; index < Math.min(SLOT_COUNT, file.getSizeBytes() / SLOT_BYTES); index++) {
                 ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES);
                 file.read((long) index * SLOT_BYTES, slot);
@@ -44,6 +47,9 @@ final class HintStore {
                     slot.get(HEADER_BYTES, recoveredHint);
                 }
             }
+        } catch (IOException e) {
+            file.close();
+            throw e;
         }
     }
 
@@ -59,13 +65,18 @@ final class HintStore {
         }
     }
 
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
     private void writeSlot(byte[] hint) {
         ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES)
                 .putInt(LENGTH_OFFSET, hint.length)
                 .putLong(GENERATION_OFFSET, ++generation)
                 .put(HEADER_BYTES, hint);
         slot.putInt(0, computeChecksum(slot));
-        try (LogFile file = directory.openFile(FILE_NAME)) {
+        try {
             file.write(generation % SLOT_COUNT * SLOT_BYTES, slot);
             file.sync();
         } catch (IOException e) {

@@ -226,7 +226,9 @@ public final class SegmentedLog implements Log, Closeable {
     /** Closes the open file. The executors must have stopped. */
     @Override
     public void close() throws IOException {
-        writer.close();
+        try (hintStore) {
+            writer.close();
+        }
     }
 
     private void checkSeqno(long seqno) {

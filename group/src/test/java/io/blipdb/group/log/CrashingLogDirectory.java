@@ -15,6 +15,12 @@ final class CrashingLogDirectory implements LogDirectory {
     private Map<String, MemoryFile> files = new TreeMap<>();
     private Map<String, MemoryFile> durableFiles = new TreeMap<>();
     private int remainingOperationCount = Integer.MAX_VALUE;
+    private int openCount;
+
+    /** Returns the number of calls to {@link #openFile}. */
+    int getOpenCount() {
+        return openCount;
+    }
 
     void failAfter(int operationCount) {
         remainingOperationCount = operationCount;
@@ -46,6 +52,7 @@ final class CrashingLogDirectory implements LogDirectory {
 
     @Override
     public LogFile openFile(String name) {
+        openCount++;
         return files.computeIfAbsent(name, _ -> new MemoryFile());
     }
 

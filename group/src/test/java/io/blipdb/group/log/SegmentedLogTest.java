@@ -44,6 +44,21 @@ class SegmentedLogTest {
         }
     }
 
+    /** Client connections may hold all file descriptors. */
+    @Test
+    void writingAHintOpensNoFile() throws IOException {
+        var fixture = new LogFixture(directory);
+        fixture.runTasks();
+        int openCount = directory.getOpenCount();
+        byte[] hint = {1, 2, 3};
+
+        fixture.log.writeHint(hint);
+        fixture.runTasks();
+
+        assertThat(directory.getOpenCount()).isEqualTo(openCount);
+        assertThat(new LogFixture(directory).log.getRecoveredHint()).isEqualTo(hint);
+    }
+
     @Test
     void savedEntriesOutlastTheirTruncation() throws IOException {
         var crashingDirectory = new CrashingLogDirectory();
