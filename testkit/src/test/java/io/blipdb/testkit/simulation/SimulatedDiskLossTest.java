@@ -13,6 +13,8 @@ import io.blipdb.testkit.simulation.workload.Operation;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -136,15 +138,20 @@ class SimulatedDiskLossTest {
         }
     }
 
-    @Test
-    void dataDirectoryOfAnotherClusterIsIgnoredWithAWarning() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dataDirectoryOfAnotherClusterIsIgnoredWithAWarning(boolean hasUnappliedEntries) throws IOException {
         try (var test = new ScriptedCluster(3);
                 var other = new ScriptedCluster(4)) {
             SimulatedNode foreignNode = test.cluster.getNode(0);
             // The invariants of one cluster would not allow the node to replay the other's commits into its own store.
-            other.simulation.verifyHistory();
-            var flush = other.cluster.getNode(0).getProcess().flushStore();
-            other.simulation.awaitCondition("the store is flushed", flush::isDone);
+            if (hasUnappliedEntries) {
+                other.cluster.getNode(0).getStorage().disk().deleteFile("hint");
+            } else {
+                other.simulation.verifyHistory();
+                var flush = other.cluster.getNode(0).getProcess().flushStore();
+                other.simulation.awaitCondition("the store is flushed", flush::isDone);
+            }
             foreignNode.replaceStorage(other.cluster.getNode(0).getStorage().snapshotVolume());
             test.cluster.startNode(foreignNode);
             test.runForMillis(3000);
