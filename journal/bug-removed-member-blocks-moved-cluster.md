@@ -11,6 +11,7 @@ stays, because its old log has never had the later members.
 
 Earlier removals are inferred by the entry that starts version 4, if the members were ever changed: the ids that only the sequencer's file lists, and those below the highest
 current id. For generated files that is complete. A file lists the founders and no id above its own, so a removed id above all current ones is a founder's, and then every file has it.
+A file that is generated after the upgrade [can list one that was not inferred](bug-outdated-member-table-blocks-reboot.md).
 Below version 4 only the gaps are known. A cluster that already waits for a removed member with the highest id cannot reach version 4, so `/ready` names the table to delete.
 
 **Searched.** Every user of `Peers.getRemotes`: `isUnanimous`, `DiskConfirmation` ([the sole member](bug-sole-member-waits-for-removed-members.md)), `RollbackGuard` and `ClusterIdGuard`.

@@ -23,6 +23,7 @@ import io.blipdb.testkit.simulation.cluster.Variant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -293,6 +294,57 @@ class SimulatedGrowthRollbackTest {
 
             assertFoundersWait(test, founders);
         }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "absent_new_member_blocks_reboot", message = "waiting for node3,")
+    void votersResumeAfterRebootsWithoutAnAddedMemberThatHasNeverRun() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            members.add(test.cluster.addNode(1));
+            test.cluster.changeMembers(test.getSequencer(), members);
+            test.simulation.awaitCondition(
+                    "the log lists node3",
+                    () -> test.cluster.findConfiguredMembers().equals(members));
+
+            assertResumeAfterReboots(test, test.getNodes(0, 1, 2), _ -> members);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "outdated_member_table_blocks_reboot", message = "waiting for node3,")
+    void membersResumeAfterRebootsWithoutOneThatWasRemovedAtClusterVersion3() {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(4), new Version3Recovery())) {
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            test.cluster.getNode(3).kill();
+            test.simulation.awaitCommits();
+            changeMembers(test, foundingMembers.subList(0, 3));
+
+            assertResumeAfterReboots(test, test.getNodes(0, 1, 2), _ -> foundingMembers);
+        }
+    }
+
+    /** The log is the same whether node3 was never added, or its removal by an earlier release was not inferred. */
+    @Test
+    @ExpectedFailure(issue = "outdated_member_table_blocks_reboot", message = "waiting for node3,")
+    void membersResumeAfterRebootsIfOneFileListsAMemberThatTheLogLacks() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> members = test.cluster.findConfiguredMembers();
+            List<Member> listedMembers = new ArrayList<>(members);
+            listedMembers.add(test.cluster.addNode(1));
+
+            assertResumeAfterReboots(test, test.getNodes(0, 1, 2), nodeId -> nodeId == 2 ? listedMembers : members);
+        }
+    }
+
+    private static void assertResumeAfterReboots(
+            ScriptedCluster test, List<SimulatedNode> nodes, IntFunction<List<Member>> listedMembersByNodeId) {
+        nodes.forEach(SimulatedNode::losePower);
+        nodes.forEach(node -> test.cluster.startNode(node, listedMembersByNodeId.apply(node.getId()), StartMode.JOIN));
+        test.runForMillis(10_000);
+
+        assertThat(nodes).extracting(node -> node.getStatus().waitingReason()).containsOnly("");
+        test.verifyRecovery();
     }
 
     /** Simulations with one seed start alike. The invariants of a single one would not allow both histories. */
