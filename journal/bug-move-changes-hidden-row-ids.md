@@ -11,3 +11,4 @@
 **Test.** `SessionMoveFaultTest.moveKeepsTheIdsOfRowsWithoutAPrimaryKey`.
 
 **Cost.** One more input in the record for each such statement, as for `AUTO_INCREMENT`. The last 8 bytes of these ids differ between statements, so they compress less.
+A statement that ran on release 0.2.0 has no start value, and gets new ids in each move. After two moves during an upgrade, a query without `ORDER BY` can return its rows after those of later statements.

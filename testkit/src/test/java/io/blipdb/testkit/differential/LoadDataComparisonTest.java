@@ -39,6 +39,20 @@ class LoadDataComparisonTest {
         compareLoadedValue("TIME", "1\t" + field);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "550e8400-e29b-41d4-a716-446655440000",
+                "1e3456789012",
+                " -1e345678901",
+                "1234567e89abcdef",
+                "10:20:30.123e1"
+            })
+    void longTimeWithAnExponentIsLoadedAndInsertedAsInMySql(String field) throws Exception {
+        compareLoadedValue("TIME", "1\t" + field);
+        servers.assertSameResult("CREATE TABLE seat (hold TIME); INSERT INTO seat VALUES ('%s')".formatted(field));
+    }
+
     private void compareLoadedValue(String type, String line) throws Exception {
         Path file = Files.writeString(inputDirectory.resolve("seat.tsv"), line + "\n");
         servers.assertSameResult(

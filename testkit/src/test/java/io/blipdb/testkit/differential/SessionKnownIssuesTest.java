@@ -38,6 +38,38 @@ class SessionKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(
+            issue = "transaction_characteristics_differences",
+            message = "MySQL: 0 affected, BlipDB: error 1568")
+    void nextAccessModeIsAssignedBesideASubquery() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (id INT); SET @row_count = (SELECT COUNT(*) FROM seat), @@transaction_read_only = 1");
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "transaction_characteristics_differences",
+            message = "MySQL: error 1792.*BlipDB: .*optimize")
+    void readOnlySessionCannotOptimizeATable() throws Exception {
+        // With its local state, the driver does not know the access mode and sends the statement.
+        servers.assertSameResult(
+                "mysql",
+                "useLocalSessionState=true",
+                connector -> connector
+                        .openSession()
+                        .executeScript(
+                                "CREATE TABLE seat (id INT); SET SESSION TRANSACTION READ ONLY; OPTIMIZE TABLE seat"));
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "transaction_characteristics_differences",
+            message = "MySQL: error 1568.*BlipDB: 0 affected")
+    void showTablesStartsATransactionWithoutAutocommit() throws Exception {
+        servers.assertSameResult("SET autocommit = 0; SHOW TABLES; SET TRANSACTION READ ONLY");
+    }
+
+    @Test
     @ExpectedFailure(issue = "malformed_time_gets_other_value", message = "MySQL: \\[00:00:00], BlipDB: \\[838:59:59]")
     void largeTimeWithInvalidMinutesIsStoredAsMidnight() throws Exception {
         servers.assertSameResult(

@@ -78,9 +78,11 @@ public record ColumnAssigner(String columnName, SqlType type, boolean usesVersio
      */
     public @Nullable Object assignWrittenValue(
             @Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
-        return type.kind() == TypeKind.TIME && value instanceof String text
-                ? assign(TemporalAssignment.normalizeTimeText(text), source, rowNumber, context)
-                : assign(value, source, rowNumber, context);
+        if (type.kind() != TypeKind.TIME || !(value instanceof String text)) {
+            return assign(value, source, rowNumber, context);
+        }
+        TemporalAssignment.checkTimeText(text, new AssignedValue(value, source, type, columnName, rowNumber, context));
+        return assign(TemporalAssignment.normalizeTimeText(text), source, rowNumber, context);
     }
 
     /**

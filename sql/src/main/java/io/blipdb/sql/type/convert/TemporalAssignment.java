@@ -35,7 +35,18 @@ final class TemporalAssignment {
 
     private static final Pattern MISSING_HOUR = Pattern.compile("^\\s*+-?(?=:\\d)");
 
+    /** MySQL first reads 12 or more characters as a date, which is invalid if a letter ends its first field. */
+    private static final Pattern DATE_WITH_EXPONENT =
+            Pattern.compile("\\s*+-?(?=.{12})0*\\d{1,6}[eE][+-]?\\d", Pattern.DOTALL);
+
     private TemporalAssignment() {}
+
+    /** Reports a {@code text} that {@link #normalizeTimeText} replaces with midnight, but that MySQL calls invalid. */
+    static void checkTimeText(String text, AssignedValue assigned) {
+        if (DATE_WITH_EXPONENT.matcher(text).lookingAt()) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
+        }
+    }
 
     /** MySQL reads a missing hour as 0, and stores midnight for an exponent or a first field above 32 bits. */
     static String normalizeTimeText(String text) {
