@@ -13,4 +13,6 @@ If the first has locked its key, as in the test, the second insert waits for it 
 knows of it. Such a lock would add a round to each of those inserts. Never lowering the counter would break the usual reset after a `DELETE`. The wait also ends after two rounds, so constant inserts can still get 1213. Asking every node
 for the ids of its open transactions remains to be tried.
 
+A reset does not wait either if its statement also copies the table, as with `MODIFY`.
+
 **Tests.** `autoIncrementResetSkipsTheIdOfAnOpenTransaction` in `DefinitionLockTest` and, as an expected failure, in `DefinitionKnownIssuesTest`.
