@@ -5,8 +5,11 @@ package io.blipdb.storage;
  *
  * @param freeBytes includes the unfinished output of compactions, which replaces their input
  * @param compactionBytes the temporary space that the pending compactions can need
+ * @param recoveryPointBytes what each flush writes besides its data; it grows with the length of recently written keys
+ * @param unflushedBytes what the flushes of the write buffers will write
+ * @param unreclaimedBytes the growth of the store on a full volume, since its deleted data was last freed
  */
-public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long compactionBytes, State state) {
+public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long compactionBytes, long recoveryPointBytes, long unflushedBytes, long unreclaimedBytes, State state) {
     public enum State {
         AMPLE,
         /** The operator is warned, and deleted data is freed at once. */
@@ -21,6 +24,13 @@ public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long 
     private static final long MIN_MARGIN_BYTES = 32L << 20;
     private static final long MAX_MARGIN_BYTES = 2L << 30;
 
+    /** The active write buffer and two sealed ones. */
+    private static final int PENDING_FLUSH_COUNT = 3;
+
+    public DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long compactionBytes, State state) {
+        this(volumeBytes, storeBytes, freeBytes, compactionBytes, 0, 0, 0, state);
+    }
+
     /** Returns the space for what is accepted but not yet in the store: write buffers, their log, and deletions. */
     public long getMarginBytes() {
         return Math.clamp(volumeBytes / 16, MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
@@ -28,7 +38,21 @@ public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long 
 
     /** Returns the space that new data may take. It is negative once the reserve is in use. */
     public long getHeadroomBytes() {
-        return freeBytes - compactionBytes - getMarginBytes();
+        return freeBytes - compactionBytes - getMarginBytes() - PENDING_FLUSH_COUNT * recoveryPointBytes;
+    }
+
+    /**
+     * Returns the space that further deletions may take. A deletion makes the store grow until it is compacted, and that
+     * compaction needs twice the growth. The reserve is no limit here, since other files may have taken most of it.
+     */
+    public long getDeletionBytes() {
+        // freeBytes omits a deleted ballast file whose blocks the file system reserves for root.
+        long availableBytes = Math.max(freeBytes - recoveryPointBytes, BallastFile.computeSizeBytes(volumeBytes) / 4);
+        return Math.max(0, availableBytes - 2 * (unflushedBytes + unreclaimedBytes));
+    }
+
+    public DiskSpace addUnflushedBytes(long sizeBytes) {
+        return new DiskSpace(volumeBytes, storeBytes, freeBytes, compactionBytes, recoveryPointBytes, unflushedBytes + sizeBytes, unreclaimedBytes, state);
     }
 
     public boolean isLow() {
@@ -47,6 +71,6 @@ public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long 
         } else if (getHeadroomBytes() < volumeBytes / (isLow() ? 4 : 10)) {
             nextState = State.LOW;
         }
-        return new DiskSpace(volumeBytes, storeBytes, freeBytes, compactionBytes, nextState);
+        return new DiskSpace(volumeBytes, storeBytes, freeBytes, compactionBytes, recoveryPointBytes, unflushedBytes, unreclaimedBytes, nextState);
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.resource;
 
+import java.util.function.ToLongFunction;
 import com.google.common.base.Ticker;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges {@link ResourceReport}s with the other members, and derives this node's {@link WriteLimits}. The limits
- * never affect a verdict, so members need not agree on them. One thread calls all methods but {@link #getLimits()}.
+ * never affect a verdict, so members need not agree on them. One thread calls all methods but the getters.
  */
 public final class ClusterResources {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterResources.class);
@@ -43,6 +44,7 @@ public final class ClusterResources {
     private final Ticker ticker;
     private final Map<Integer, ResourceReport> reports = new HashMap<>();
     private final Map<Integer, Long> heapBytesByMember = new TreeMap<>();
+    private final DeletionAdmission deletionAdmission;
     private DiskSpace reportedSpace = DiskSpace.UNLIMITED;
     private long lastReportNanos;
     private volatile WriteLimits limits;
@@ -52,6 +54,7 @@ public final class ClusterResources {
         this.localSpace = localSpace;
         this.localHeapBytes = localHeapBytes;
         this.ticker = ticker;
+        deletionAdmission = new DeletionAdmission(NO_LIMIT, ticker);
         lastReportNanos = ticker.read() - REPORT_INTERVAL_NANOS;
         heapBytesByMember.put(group.getLocalMemberId(), localHeapBytes);
         limits = new WriteLimits(NO_LIMIT, new Limit("this node", localHeapBytes), 1);
@@ -59,6 +62,10 @@ public final class ClusterResources {
 
     public WriteLimits getLimits() {
         return limits;
+    }
+
+    public DeletionAdmission getDeletionAdmission() {
+        return deletionAdmission;
     }
 
     /** A node that receives a full copy holds two stores for a while, which is no reason to stop the cluster. */
@@ -73,7 +80,7 @@ public final class ClusterResources {
         var report = new ResourceReport(
                 space.isFull() ? 0 : space.getHeadroomBytes(),
                 !isReceivingCopy && space.storeBytes() >= space.volumeBytes() / 3,
-                heapBytesByMember);
+                heapBytesByMember, space.getDeletionBytes());
         reports.put(group.getLocalMemberId(), report);
         byte[] payload = report.encode();
         for (MemberStatus status : group.getStatus().listAllMembers()) {
@@ -103,7 +110,8 @@ public final class ClusterResources {
                 .min(Comparator.comparingLong(Limit::sizeBytes))
                 .orElse(limits.heap());
         limits = new WriteLimits(
-                findDiskLimit(status), smallestHeap, status.listAllMembers().size());
+                findDiskLimit(status, ResourceReport::headroomBytes), smallestHeap, status.listAllMembers().size());
+        deletionAdmission.setLimit(findDiskLimit(status, ResourceReport::deletionBytes));
     }
 
     private Limit getHeapLimit(MemberStatus status) {
@@ -120,10 +128,10 @@ public final class ClusterResources {
     }
 
     /**
-     * Returns the least headroom of the running members. It passes over a volume that other files have filled, as over
+     * Returns the least {@code space} of the running members. It passes over a volume that other files have filled, as over
      * any failed disk, as long as the remaining voters are a quorum.
      */
-    private Limit findDiskLimit(GroupStatus status) {
+    private Limit findDiskLimit(GroupStatus status, ToLongFunction<ResourceReport> space) {
         List<MemberDisk> disks = new ArrayList<>();
         Set<Integer> remainingIds = new HashSet<>();
         for (MemberStatus member : status.listAllMembers()) {
@@ -132,7 +140,7 @@ public final class ClusterResources {
                 remainingIds.add(memberId);
                 ResourceReport report = reports.get(memberId);
                 if (report != null) {
-                    var limit = new Limit(member.member().name(), report.headroomBytes());
+                    var limit = new Limit(member.member().name(), space.applyAsLong(report));
                     disks.add(new MemberDisk(memberId, limit, report.isVolumeUsedByStore()));
                 }
             }

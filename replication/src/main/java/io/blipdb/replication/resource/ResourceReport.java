@@ -1,5 +1,6 @@
 package io.blipdb.replication.resource;
 
+import io.blipdb.storage.DiskSpace;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.Map;
@@ -11,8 +12,9 @@ import java.util.TreeMap;
  * @param headroomBytes the disk space that new data may take; 0 while the disk is full
  * @param isVolumeUsedByStore whether the store, rather than other files, is what takes the space of the volume
  * @param heapBytesByMember the sender's maximum heap, and those that it knows of other members
+ * @param deletionBytes the disk space that deletions may take; release 0.2.0 neither sends nor reads it
  */
-record ResourceReport(long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember) {
+record ResourceReport(long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember, long deletionBytes) {
     private static final int FORMAT_VERSION = 1;
 
     byte[] encode() {
@@ -21,16 +23,20 @@ record ResourceReport(long headroomBytes, boolean isVolumeUsedByStore, Map<Integ
         writer.writeList(
                 heapBytesByMember.entrySet(),
                 entry -> writer.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+        writer.writeVarint(deletionBytes);
         return writer.toByteArray();
     }
 
     static ResourceReport decode(byte[] payload) {
         var reader = new BinaryReader(payload);
         reader.requireVersion("resource report", FORMAT_VERSION);
-        var report = new ResourceReport(reader.readVarint(), reader.readByte() != 0, new TreeMap<>());
+        long headroomBytes = reader.readVarint();
+        boolean isVolumeUsedByStore = reader.readByte() != 0;
+        Map<Integer, Long> heapBytesByMember = new TreeMap<>();
         for (int remainingCount = reader.readLength(); remainingCount > 0; remainingCount--) {
-            report.heapBytesByMember.put(reader.readVarintAsInt(), reader.readVarint());
+            heapBytesByMember.put(reader.readVarintAsInt(), reader.readVarint());
         }
-        return report;
+        long deletionBytes = reader.hasRemaining() ? reader.readVarint() : DiskSpace.UNLIMITED.getDeletionBytes();
+        return new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, deletionBytes);
     }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionData implements TransactionLocks.Statement {
     private final TransactionServices services;
+    private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
     private final TransactionLocks locks;
     private final UpdateLocks updateLocks;
@@ -39,8 +40,12 @@ final class TransactionData implements TransactionLocks.Statement {
     private int statementStartWriteCount;
     private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
+    /** Null unless the current statement has deleted a row. */
+    private @Nullable DeletionWait deletionWait;
+
     TransactionData(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
         this.services = services;
+        this.settings = settings;
         this.snapshot = snapshot;
         this.locks = new TransactionLocks(services, settings, snapshot, this);
         this.updateLocks = new UpdateLocks(services, locks);
@@ -126,6 +131,9 @@ final class TransactionData implements TransactionLocks.Statement {
 
     /** Locks {@code key} and writes it, or deletes it if {@code value} is null. */
     void writeKey(byte[] key, byte @Nullable [] value, long changedColumnMask) {
+        if (value == null && deletionWait == null && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
+            deletionWait = new DeletionWait(services.resources().getDeletionAdmission(), settings, getTable().getEncodedBytes());
+        }
         lockAndWrite(getTable().getEntry(key), AccessKind.WRITE, changedColumnMask, value, null);
     }
 
@@ -215,6 +223,7 @@ final class TransactionData implements TransactionLocks.Statement {
         snapshot.closeCursors();
         getTable().endStatement();
         statementStartWriteCount = getWriteCount();
+        deletionWait = null;
     }
 
     /** Undoes the writes after the first {@code writeCount}. No reader has to wait for the inserts among them. */
@@ -267,6 +276,16 @@ final class TransactionData implements TransactionLocks.Statement {
     @Override
     public boolean hasOwnWrites() {
         return getWriteCount() > statementStartWriteCount;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(CompletableFuture<@Nullable Void> confirmation, boolean isRestartable) {
+        DeletionWait wait = deletionWait;
+        if (wait == null) {
+            return confirmation;
+        }
+        long encodedBytes = getTable().getEncodedBytes();
+        return snapshot.continueAfter(confirmation, () -> wait.awaitSpace(encodedBytes, isRestartable));
     }
 
     @Override

@@ -61,6 +61,9 @@ final class TransactionLocks {
         /** Unlike {@link #hasWrites}, this ignores the earlier statements. */
         boolean hasOwnWrites();
 
+        /** Adds the wait for the disk space of the statement's deletions to {@code confirmation}. */
+        CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(CompletableFuture<@Nullable Void> confirmation, boolean isRestartable);
+
         /** Discards the execution, and starts to move the snapshot past every commit so far. */
         RestartStatementException restartOnLatestSnapshot();
     }
@@ -296,7 +299,7 @@ final class TransactionLocks {
 
     /** See {@link io.blipdb.replication.Transaction#confirmStatement}. */
     CompletableFuture<@Nullable Void> confirmStatement() {
-        return confirmClaims(false);
+        return statement.reserveDiskSpaceAfter(confirmClaims(false), restartAllowed);
     }
 
     private CompletableFuture<@Nullable Void> confirmClaims(boolean isExecuting) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The keys of the system keyspaces. A catalog key is keyspace 0, one byte for the kind of record, and its name. */
 public final class CatalogKeys {
     /** Lower ids are reserved for system keyspaces, whose writes do not change the catalog version. */
-    public static final int FIRST_USER_KEYSPACE_ID = 64;
+    public static final int FIRST_USER_KEYSPACE_ID = Keys.FIRST_USER_KEYSPACE_ID;
 
     /** The keyspaces from this id on belong to temporary tables. They exist only within a session. */
     public static final int FIRST_TEMPORARY_KEYSPACE_ID = 1 << 30;

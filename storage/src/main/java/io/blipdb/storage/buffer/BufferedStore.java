@@ -24,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,12 @@ public final class BufferedStore implements Store {
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
     private final WriteThrottle throttle = new WriteThrottle(Ticker.systemTicker());
+
+    /** What the drains of the sealed buffers will write to the disk. */
+    private final AtomicLong drainingBytes = new AtomicLong();
+
+    /** The bytes written to {@link #buffer}, for other threads. */
+    private final AtomicLong activeBytes = new AtomicLong();
 
     private WriteBuffer buffer;
 
@@ -101,6 +108,7 @@ public final class BufferedStore implements Store {
         long initialBytes = buffer.getSizeBytes();
         buffer.applyMutations(mutations);
         registry.publishWrite(buffer, mutations);
+        activeBytes.addAndGet(buffer.getSizeBytes() - initialBytes);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
         throttleWrite(buffer.getSizeBytes() - initialBytes);
     }
@@ -136,7 +144,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public DiskSpace getDiskSpace() {
-        return backingStore.getDiskSpace();
+        return backingStore.getDiskSpace().addUnflushedBytes(activeBytes.get() + drainingBytes.get());
     }
 
     @Override
@@ -162,12 +170,16 @@ public final class BufferedStore implements Store {
         }
         buffer = createBuffer();
         registry.addBuffer(buffer);
+        long flushBytes = activeBytes.get() + backingStore.getDiskSpace().recoveryPointBytes();
+        drainingBytes.addAndGet(flushBytes);
+        activeBytes.set(0);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
         latestDrain = previousDrain.thenRunAsync(
                 () -> {
                     pacer.inheritCost(previousPacer);
                     drainBuffer(sealed, recoveryPoint.get(), pacer);
+                    drainingBytes.addAndGet(-flushBytes);
                 },
                 drainExecutor);
     }
@@ -225,6 +237,7 @@ public final class BufferedStore implements Store {
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
         preparedBytes = 0;
+        activeBytes.set(0);
         buffer = createBuffer();
         synchronized (this) {
             registry = createRegistry();
@@ -315,6 +328,7 @@ public final class BufferedStore implements Store {
             checkState(buffer.getVersion() == 0, "A prepared write must directly follow a flush");
             buffer = prepared;
             preparedBytes = prepared.getSizeBytes();
+            activeBytes.set(preparedBytes);
             registry.replaceEmptyBuffer(prepared);
             if (preparedBytes >= flushThresholdBytes && wouldFlushWait()) {
                 latestPacer.disablePacing();

@@ -94,6 +94,8 @@ public final class RocksStore implements Store {
     }
 
     private static Database openDatabase(StoreDirectory directory, Options options) {
+        // An interrupted flush may have left a file that takes the last free space.
+        Path staging = directory.prepareStagingDirectory();
         Optional<Path> generation = directory.recoverLatestGeneration();
         if (generation.isPresent()) {
             try {
@@ -106,7 +108,6 @@ public final class RocksStore implements Store {
                 LOGGER.error("{}. Moved it to {}; rebuilding from the log or a peer", failure.getMessage(), quarantine);
             }
         }
-        Path staging = directory.prepareStagingDirectory();
         Database.createEmpty(staging);
         return Database.open(directory.addGeneration(staging), options);
     }
@@ -119,7 +120,9 @@ public final class RocksStore implements Store {
 
     @Override
     public RecoveryPoint readRecoveryPoint() {
-        return database.execute(RecoveryRecord::read);
+        RecoveryPoint recoveryPoint = database.execute(RecoveryRecord::read);
+        spaceGovernor.setRecoveryPointBytes(recoveryPoint.state().length);
+        return recoveryPoint;
     }
 
     @Override
@@ -171,6 +174,7 @@ public final class RocksStore implements Store {
 
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
+        prepareFlush(recoveryPoint);
         long sequence = database.execute(RocksDB::getLatestSequenceNumber);
         writeBatches(RecoveryRecord.encode(recoveryPoint));
         database.execute(rocks -> {
@@ -183,10 +187,16 @@ public final class RocksStore implements Store {
         unflushedBytes = 0;
     }
 
+    private void prepareFlush(RecoveryPoint recoveryPoint) {
+        spaceGovernor.setRecoveryPointBytes(recoveryPoint.state().length);
+        spaceGovernor.awaitFlushSpace(database);
+    }
+
     /** Usually bypasses the memtable. */
     @Override
     public void flushSortedBatches(
             Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
+        prepareFlush(recoveryPoint);
         if (!database.execute(spaceGovernor.getReclaimer()::tryBeginIngestion)) {
             Store.super.flushSortedBatches(batches, recoveryPoint, pacer);
             return;

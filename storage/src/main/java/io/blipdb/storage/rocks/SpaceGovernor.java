@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ final class SpaceGovernor implements AutoCloseable {
     /** Two compactions below level 0, each of one file and the eleven that it overlaps. */
     private static final int LOWER_COMPACTION_FILE_COUNT = 24;
 
+    /** The applier waits behind a flush, which may wait twice. Both must fit in the default {@code eviction_timeout}. */
+    private static final long FLUSH_DELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("store-space").factory());
     private final SpaceReclaimer reclaimer = new SpaceReclaimer();
@@ -40,6 +44,10 @@ final class SpaceGovernor implements AutoCloseable {
     private final Consumer<DiskSpace> listener;
     private volatile DiskSpace space = DiskSpace.UNLIMITED;
     private volatile boolean isBacklogTooLarge;
+    private volatile long recoveryPointBytes;
+
+    /** The least size of the store since the volume became full and reclaiming began. */
+    private long baselineStoreBytes = Long.MAX_VALUE;
 
     /** The generation whose compactions are aborted. */
     private @Nullable Database suspendedDatabase;
@@ -79,6 +87,25 @@ final class SpaceGovernor implements AutoCloseable {
         return isBacklogTooLarge;
     }
 
+    void setRecoveryPointBytes(long sizeBytes) {
+        recoveryPointBytes = sizeBytes;
+    }
+
+    /** Delays a flush that could take the space of a running compaction, which frees earlier recovery points. */
+    void awaitFlushSpace(Database database) {
+        long startNanos = System.nanoTime();
+        while (directory.getUsableSpace() < MIN_USABLE_BYTES + 4 * recoveryPointBytes
+                && System.nanoTime() - startNanos < FLUSH_DELAY_TIMEOUT_NANOS
+                && database.execute(SpaceGovernor::isWritingFiles)) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_INTERVAL_MILLIS));
+        }
+    }
+
+    private static boolean isWritingFiles(RocksDB rocks) throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0
+                || rocks.getLongProperty("rocksdb.num-running-compactions") > 0;
+    }
+
     /** A suspended compaction may fit once no snapshot keeps the deleted data in its output. */
     void checkSnapshots(RocksDB rocks) throws RocksDBException {
         if (reclaimer.checkSnapshots(rocks, space)) {
@@ -116,11 +143,17 @@ final class SpaceGovernor implements AutoCloseable {
                 sizes.level0Bytes()
                         + sizes.baseLevelBytes()
                         + LOWER_COMPACTION_FILE_COUNT * RocksSettings.getTableFileBytes(volumeBytes));
+        baselineStoreBytes = space.isFull() && (suspendedDatabase == database || reclaimer.hasUnreclaimedData())
+                ? Math.min(baselineStoreBytes, sizes.liveBytes())
+                : sizes.liveBytes();
         space = new DiskSpace(
                         volumeBytes,
                         sizes.liveBytes(),
                         usableBytes + Math.min(sizes.outputBytes(), compactionBytes),
                         compactionBytes,
+                        recoveryPointBytes,
+                        measureFlushingBytes(rocks),
+                        sizes.liveBytes() - baselineStoreBytes,
                         space.state())
                 .withNextState();
         isBacklogTooLarge = sizes.level0Bytes() > settings.getBaseLevelBytes(volumeBytes)
@@ -133,6 +166,11 @@ final class SpaceGovernor implements AutoCloseable {
             reclaimer.adjustCompaction(rocks, space);
         }
         return usableBytes;
+    }
+
+    private static long measureFlushingBytes(RocksDB rocks) throws RocksDBException {
+        return Math.max(0, rocks.getLongProperty("rocksdb.cur-size-all-mem-tables")
+                - rocks.getLongProperty("rocksdb.cur-size-active-mem-table"));
     }
 
     /** A long compaction retains every file that existed at its start, including those that others replace. */

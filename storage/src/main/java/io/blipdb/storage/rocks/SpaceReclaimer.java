@@ -33,6 +33,9 @@ final class SpaceReclaimer {
     /** Reclaiming does not empty a level of this many files during one flush. Under load, it may never end. */
     private static final int MIN_LASTING_FILE_COUNT = 8;
 
+    /** On a full volume, more values than this are no bookkeeping, but rows that ON DELETE SET NULL has replaced. */
+    private static final long MAX_BOOKKEEPING_BYTES = 1 << 20;
+
     /**
      * The deletions of one flush, which a snapshot below RocksDB's {@code sequence} number does not see.
      *
@@ -55,6 +58,7 @@ final class SpaceReclaimer {
 
     // Only the store's writer uses these.
     private long deletionSurplus;
+    private long putBytes;
     private final List<Mutation.DeleteRange> deletedRanges = new ArrayList<>();
 
     /**
@@ -78,6 +82,8 @@ final class SpaceReclaimer {
             deletionSurplus += mutation instanceof Mutation.Put ? -1 : 1;
             if (mutation instanceof Mutation.DeleteRange range) {
                 deletedRanges.add(range);
+            } else if (mutation instanceof Mutation.Put put) {
+                putBytes += put.key().length + put.length();
             }
         }
     }
@@ -89,7 +95,11 @@ final class SpaceReclaimer {
      */
     synchronized void recordFlush(RocksDB rocks, long sequence) {
         isPausedForIngestion = false;
-        if (!deletedRanges.isEmpty() || deletionSurplus > 0) {
+        if (!wasFull) {
+            putBytes = 0;
+        }
+        if (!deletedRanges.isEmpty() || deletionSurplus > 0 || putBytes > MAX_BOOKKEEPING_BYTES) {
+            putBytes = 0;
             long rangeBytes = deletedRanges.stream()
                     .mapToLong(range -> measureFileBytes(rocks, range))
                     .sum();
@@ -143,6 +153,10 @@ final class SpaceReclaimer {
             disabledDatabase = mustDisable ? rocks : null;
         }
         return hasReleased;
+    }
+
+    synchronized boolean hasUnreclaimedData() {
+        return !retainedDeletions.isEmpty() || hasPendingDeletions || sinceStart != null;
     }
 
     /** Another generation has its own sequence numbers, and may hold deletions. */
