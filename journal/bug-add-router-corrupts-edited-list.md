@@ -1,4 +1,4 @@
-# Adding a router corrupts an edited list (open)
+# Adding a router corrupts an edited list
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `RouterConfigGenerator.generateRouter` appends `[[router]]` to the file's last line.
 
-**Open.** No fix was tried.
+**Fix.** The appended table starts with a newline.
 
-**Test.** `OperatorKnownIssuesTest.routerIsAddedToAListWithoutAFinalNewline`.
+**Test.** `RouterOperationsTest.routerIsAddedToAListWithoutAFinalNewline`.

@@ -1,4 +1,4 @@
-# A full disk refuses the reset of root's password (open)
+# A full disk refuses the reset of root's password
 
 **Found by** an independent test of the operator's tools. Release 0.2.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The reset makes the stored catalog grow, and `CatalogEditor.checkGrowth` requires headroom for every such edit.
 
-**Open.** No fix was tried.
+**Fix.** The reset does not count as growth. It stores one account of a fixed size.
 
-**Test.** `OperatorKnownIssuesTest.rootPasswordIsResetOnAFullVolume`.
+**Test.** `FullVolumeTest.rootPasswordIsResetOnAFullVolume`.

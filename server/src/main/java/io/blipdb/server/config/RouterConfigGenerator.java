@@ -68,7 +68,8 @@ public final class RouterConfigGenerator {
         Files.writeString(file, header + ConfigGenerator.formatMembers(members));
         Files.writeString(
                 outputDirectory.resolve(ROUTERS_FILE_NAME),
-                "[[router]]\nname = \"%s\"\nhost = \"%s\"\n\n".formatted(name, listenAddress.getHost()),
+                // An edited file may lack its final newline.
+                "\n[[router]]\nname = \"%s\"\nhost = \"%s\"\n".formatted(name, listenAddress.getHost()),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.APPEND);
         return file;

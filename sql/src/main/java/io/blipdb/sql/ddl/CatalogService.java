@@ -95,9 +95,7 @@ public final class CatalogService implements AutoCloseable {
         Account root = Account.createRoot(
                 Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, AccountName.ROOT.user(), password));
         transactions.executeEdit(editor -> {
-            Account existing = editor.findAccount(root.name());
-            editor.putAccount(root.withIdentity(
-                    existing != null ? existing.getIdentity() : editor.allocateIdentity(root.name())));
+            editor.resetRootAccount(root);
             return root;
         });
     }

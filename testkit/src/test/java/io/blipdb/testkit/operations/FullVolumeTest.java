@@ -28,6 +28,9 @@ class FullVolumeTest {
     private static final long VOLUME_BYTES = 512L << 20;
     private static final int CUSTOMER_COUNT = 2000;
 
+    /** Less than the margin of 32 MiB that a node reserves. */
+    private static final long FREE_BYTES = 28L << 20;
+
     /** Each batch has 2 MB of rows. */
     private static final int MIN_BATCH_COUNT = 60;
 
@@ -93,6 +96,16 @@ class FullVolumeTest {
         deleteUnderSnapshotUntilRefused(DELETE_CUSTOMERS);
 
         assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.customer")).as("the remaining customers").containsExactly("0");
+    }
+
+    @Test
+    void rootPasswordIsResetOnAFullVolume() throws Exception {
+        Path dataDirectory = node.getConfig().dataDirectory();
+        long fillerBytes = dataDirectory.toFile().getUsableSpace() - FREE_BYTES;
+        SystemCommands.runCommand("fallocate", "--length", "" + fillerBytes, dataDirectory.resolve("filler"));
+        Operator.waitForLogMessage(node, "The disk is full");
+
+        Operator.runBlipDb(0, "node", "reset-root-password", Operator.formatConfigOption(node));
     }
 
     private void fillVolumeWithTickets() throws Exception {

@@ -87,6 +87,16 @@ class RouterOperationsTest {
         assertThat(runBlipDb(1, "router", "start", "--config", file)).contains("'thread'");
     }
 
+    @Test
+    void routerIsAddedToAListWithoutAFinalNewline() throws Exception {
+        Operator.createCluster(directory, 1);
+        Files.writeString(directory.resolve("routers.toml"), "[[router]]\nname = \"app1\"\nhost = \"127.0.0.1\"");
+
+        addRouter(0, "app2", "127.0.0.1:6446");
+
+        runBlipDb(0, "certificate", "reissue", "--output-dir", directory);
+    }
+
     private static void copyCredentials(Path sourceStem, Path targetStem) throws IOException {
         for (String extension : List.of(".pem", ".key")) {
             Files.copy(

@@ -223,6 +223,14 @@ public final class CatalogEditor {
         storeAccount(account);
     }
 
+    /** Replaces or creates {@code root}. It is not growth, because an operator needs that account to free a full disk. */
+    public void resetRootAccount(Account root) {
+        long previousAddedBytes = addedBytes;
+        Account existing = findAccount(root.name());
+        putAccount(root.withIdentity(existing != null ? existing.getIdentity() : allocateIdentity(root.name())));
+        addedBytes = previousAddedBytes;
+    }
+
     public void removeAccount(AccountName name) {
         accounts.remove(name);
         if (accounts.isEmpty()) {
