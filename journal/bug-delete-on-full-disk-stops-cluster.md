@@ -30,3 +30,5 @@ A first attempt limited deletions by the free space alone. No node exited, but r
 A reservation lasts 2 s and is known only to its node, so many large transactions that commit together can exceed the space, as inserts can.
 The log that a lagging member has yet to apply counts only once. On a volume below 1 GiB that other files exhaust, the ballast can be smaller than one
 recovery point, so the first flush after a start would fail.
+
+Inodes are not measured. On a volume of 512 MiB with only 512 of them, a node could not create a file, and exited.

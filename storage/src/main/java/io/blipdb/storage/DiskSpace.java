@@ -9,7 +9,15 @@ package io.blipdb.storage;
  * @param unflushedBytes what the flushes of the write buffers will write
  * @param unreclaimedBytes the growth of the store on a full volume, since its deleted data was last freed
  */
-public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long compactionBytes, long recoveryPointBytes, long unflushedBytes, long unreclaimedBytes, State state) {
+public record DiskSpace(
+        long volumeBytes,
+        long storeBytes,
+        long freeBytes,
+        long compactionBytes,
+        long recoveryPointBytes,
+        long unflushedBytes,
+        long unreclaimedBytes,
+        State state) {
     public enum State {
         AMPLE,
         /** The operator is warned, and deleted data is freed at once. */
@@ -52,7 +60,15 @@ public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long 
     }
 
     public DiskSpace addUnflushedBytes(long sizeBytes) {
-        return new DiskSpace(volumeBytes, storeBytes, freeBytes, compactionBytes, recoveryPointBytes, unflushedBytes + sizeBytes, unreclaimedBytes, state);
+        return new DiskSpace(
+                volumeBytes,
+                storeBytes,
+                freeBytes,
+                compactionBytes,
+                recoveryPointBytes,
+                unflushedBytes + sizeBytes,
+                unreclaimedBytes,
+                state);
     }
 
     public boolean isLow() {
@@ -71,6 +87,14 @@ public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long 
         } else if (getHeadroomBytes() < volumeBytes / (isLow() ? 4 : 10)) {
             nextState = State.LOW;
         }
-        return new DiskSpace(volumeBytes, storeBytes, freeBytes, compactionBytes, recoveryPointBytes, unflushedBytes, unreclaimedBytes, nextState);
+        return new DiskSpace(
+                volumeBytes,
+                storeBytes,
+                freeBytes,
+                compactionBytes,
+                recoveryPointBytes,
+                unflushedBytes,
+                unreclaimedBytes,
+                nextState);
     }
 }

@@ -1,6 +1,5 @@
 package io.blipdb.replication.resource;
 
-import java.util.function.ToLongFunction;
 import com.google.common.base.Ticker;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +80,8 @@ public final class ClusterResources {
         var report = new ResourceReport(
                 space.isFull() ? 0 : space.getHeadroomBytes(),
                 !isReceivingCopy && space.storeBytes() >= space.volumeBytes() / 3,
-                heapBytesByMember, space.getDeletionBytes());
+                heapBytesByMember,
+                space.getDeletionBytes());
         reports.put(group.getLocalMemberId(), report);
         byte[] payload = report.encode();
         for (MemberStatus status : group.getStatus().listAllMembers()) {
@@ -110,7 +111,9 @@ public final class ClusterResources {
                 .min(Comparator.comparingLong(Limit::sizeBytes))
                 .orElse(limits.heap());
         limits = new WriteLimits(
-                findDiskLimit(status, ResourceReport::headroomBytes), smallestHeap, status.listAllMembers().size());
+                findDiskLimit(status, ResourceReport::headroomBytes),
+                smallestHeap,
+                status.listAllMembers().size());
         deletionAdmission.setLimit(findDiskLimit(status, ResourceReport::deletionBytes));
     }
 

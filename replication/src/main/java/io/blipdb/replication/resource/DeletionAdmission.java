@@ -17,7 +17,11 @@ public final class DeletionAdmission {
     private static final long RESERVATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Request(
-            long transactionBytes, long statementBytes, long startNanos, long timeoutNanos, CompletableFuture<Boolean> result) {}
+            long transactionBytes,
+            long statementBytes,
+            long startNanos,
+            long timeoutNanos,
+            CompletableFuture<Boolean> result) {}
 
     private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     private final Ticker ticker;
@@ -40,7 +44,8 @@ public final class DeletionAdmission {
         if (tryReserveSpace(transactionBytes, statementBytes)) {
             return CompletableFuture.completedFuture(true);
         }
-        var request = new Request(transactionBytes, statementBytes, ticker.read(), timeoutNanos, new CompletableFuture<>());
+        var request =
+                new Request(transactionBytes, statementBytes, ticker.read(), timeoutNanos, new CompletableFuture<>());
         requests.add(request);
         return request.result();
     }

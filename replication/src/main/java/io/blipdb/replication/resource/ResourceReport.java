@@ -1,8 +1,8 @@
 package io.blipdb.replication.resource;
 
-import io.blipdb.storage.DiskSpace;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.storage.DiskSpace;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,7 +14,8 @@ import java.util.TreeMap;
  * @param heapBytesByMember the sender's maximum heap, and those that it knows of other members
  * @param deletionBytes the disk space that deletions may take; release 0.2.0 neither sends nor reads it
  */
-record ResourceReport(long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember, long deletionBytes) {
+record ResourceReport(
+        long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember, long deletionBytes) {
     private static final int FORMAT_VERSION = 1;
 
     byte[] encode() {

@@ -34,7 +34,8 @@ final class DeletionWait {
                 && settings.getStatementKind() == StatementKind.AUTOCOMMIT
                 && remainingNanos > RESTART_INTERVAL_NANOS;
         long timeoutNanos = restarts ? RESTART_INTERVAL_NANOS : remainingNanos;
-        return admission.reserveSpace(transactionBytes, transactionBytes - initialBytes, timeoutNanos)
+        return admission
+                .reserveSpace(transactionBytes, transactionBytes - initialBytes, timeoutNanos)
                 .thenCompose(isReserved -> {
                     if (isReserved) {
                         return ReplicatedTransaction.COMPLETED;

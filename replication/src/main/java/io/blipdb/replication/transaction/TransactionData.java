@@ -132,7 +132,10 @@ final class TransactionData implements TransactionLocks.Statement {
     /** Locks {@code key} and writes it, or deletes it if {@code value} is null. */
     void writeKey(byte[] key, byte @Nullable [] value, long changedColumnMask) {
         if (value == null && deletionWait == null && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
-            deletionWait = new DeletionWait(services.resources().getDeletionAdmission(), settings, getTable().getEncodedBytes());
+            deletionWait = new DeletionWait(
+                    services.resources().getDeletionAdmission(),
+                    settings,
+                    getTable().getEncodedBytes());
         }
         lockAndWrite(getTable().getEntry(key), AccessKind.WRITE, changedColumnMask, value, null);
     }
@@ -279,7 +282,8 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(CompletableFuture<@Nullable Void> confirmation, boolean isRestartable) {
+    public CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(
+            CompletableFuture<@Nullable Void> confirmation, boolean isRestartable) {
         DeletionWait wait = deletionWait;
         if (wait == null) {
             return confirmation;

@@ -62,7 +62,8 @@ final class TransactionLocks {
         boolean hasOwnWrites();
 
         /** Adds the wait for the disk space of the statement's deletions to {@code confirmation}. */
-        CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(CompletableFuture<@Nullable Void> confirmation, boolean isRestartable);
+        CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(
+                CompletableFuture<@Nullable Void> confirmation, boolean isRestartable);
 
         /** Discards the execution, and starts to move the snapshot past every commit so far. */
         RestartStatementException restartOnLatestSnapshot();

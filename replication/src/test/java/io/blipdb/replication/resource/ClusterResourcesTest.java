@@ -77,6 +77,7 @@ class ClusterResourcesTest {
     private void receiveReport(
             int senderId, long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember) {
         resources.handleReport(
-                senderId, new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, AMPLE_BYTES).encode());
+                senderId,
+                new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, AMPLE_BYTES).encode());
     }
 }

@@ -169,8 +169,10 @@ final class SpaceGovernor implements AutoCloseable {
     }
 
     private static long measureFlushingBytes(RocksDB rocks) throws RocksDBException {
-        return Math.max(0, rocks.getLongProperty("rocksdb.cur-size-all-mem-tables")
-                - rocks.getLongProperty("rocksdb.cur-size-active-mem-table"));
+        return Math.max(
+                0,
+                rocks.getLongProperty("rocksdb.cur-size-all-mem-tables")
+                        - rocks.getLongProperty("rocksdb.cur-size-active-mem-table"));
     }
 
     /** A long compaction retains every file that existed at its start, including those that others replace. */

@@ -28,6 +28,9 @@ class FullVolumeTest {
     private static final long VOLUME_BYTES = 512L << 20;
     private static final int CUSTOMER_COUNT = 2000;
 
+    /** The default of ext4. On so small a volume, many table files are below 1 MiB. */
+    private static final int BYTES_PER_INODE = 16 << 10;
+
     /** Less than the margin of 32 MiB that a node reserves. */
     private static final long FREE_BYTES = 28L << 20;
 
@@ -46,13 +49,16 @@ class FullVolumeTest {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         cluster = Operator.createCluster(directory, 1);
         node = cluster.getNode("node1");
-        closer.register(
-                new LoopVolume(directory.resolve("node1.img"), node.getConfig().dataDirectory(), VOLUME_BYTES));
+        closer.register(new LoopVolume(
+                directory.resolve("node1.img"), node.getConfig().dataDirectory(), VOLUME_BYTES, BYTES_PER_INODE));
         closer.register(cluster).start();
         executeSql(node, "CREATE DATABASE shop");
         executeSql(node, "CREATE TABLE shop.customer (id INT PRIMARY KEY)");
-        executeSql(node, IntStream.range(0, CUSTOMER_COUNT).mapToObj(id -> "(" + id + ")")
-                .collect(Collectors.joining(", ", "INSERT INTO shop.customer VALUES ", "")));
+        executeSql(
+                node,
+                IntStream.range(0, CUSTOMER_COUNT)
+                        .mapToObj(id -> "(" + id + ")")
+                        .collect(Collectors.joining(", ", "INSERT INTO shop.customer VALUES ", "")));
     }
 
     @AfterEach
@@ -95,7 +101,9 @@ class FullVolumeTest {
 
         deleteUnderSnapshotUntilRefused(DELETE_CUSTOMERS);
 
-        assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.customer")).as("the remaining customers").containsExactly("0");
+        assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.customer"))
+                .as("the remaining customers")
+                .containsExactly("0");
     }
 
     @Test

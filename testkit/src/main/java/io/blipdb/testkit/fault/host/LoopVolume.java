@@ -20,9 +20,22 @@ public final class LoopVolume implements Closeable {
     }
 
     public LoopVolume(Path imageFile, Path mountPoint, long sizeBytes) throws IOException {
+        this(imageFile, mountPoint, sizeBytes, 1 << 20);
+    }
+
+    public LoopVolume(Path imageFile, Path mountPoint, long sizeBytes, int bytesPerInode) throws IOException {
         this.mountPoint = Files.createDirectories(mountPoint);
         SystemCommands.runCommand(
-                "mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0", imageFile, (sizeBytes >> 10) + "K");
+                "mkfs.ext4",
+                "-q",
+                "-T",
+                "largefile",
+                "-i",
+                bytesPerInode,
+                "-E",
+                "lazy_itable_init=0",
+                imageFile,
+                (sizeBytes >> 10) + "K");
         this.imageFile = imageFile;
         device = mountImage(imageFile, mountPoint);
     }
