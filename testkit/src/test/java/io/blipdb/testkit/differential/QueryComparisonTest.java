@@ -427,6 +427,16 @@ class QueryComparisonTest {
         servers.assertSameResult(ENTRIES + script);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TEXT", "BLOB", "VARCHAR(9)"})
+    void columnInAUnionKeepsItsDisplayFormatOnlyInALargeObject(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code INT(4) ZEROFILL, flags BIT(8), note %s);
+                INSERT INTO seat VALUES (7, 65, 'x');
+                SELECT CONCAT(HEX(code), ' ', HEX(flags))
+                FROM (SELECT code, flags FROM seat UNION ALL SELECT note, note FROM seat) d""".formatted(type));
+    }
+
     @Test
     void quotientInAUnionWithTextKeepsItsDigits() throws Exception {
         servers.assertSameResult("""

@@ -161,6 +161,33 @@ class SqlKnownIssuesTest {
                 EXECUTE query %s""".formatted(operand, operand.contains("?") ? "USING @value" : ""));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"(SELECT sold_at FROM sale)", "sold_at + INTERVAL 1 DAY"})
+    @ExpectedFailure(issue = "addtime_accepts_conditional_datetime", message = "MySQL: \\[null], BlipDB: \\[2024-01-01")
+    void computedDateTimeIsNotATimeInterval(String operand) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (sold_at DATETIME);
+                INSERT INTO sale VALUES ('2024-01-01 10:00:00');
+                SELECT ADDTIME(sold_at, %s) FROM sale""".formatted(operand));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CONCAT(name, ?) = CONCAT(name, name)", "name = UPPER(?)"})
+    @ExpectedFailure(issue = "binary_parameter_ignores_column_character_set", message = "MySQL: 0, BlipDB: 1")
+    void binaryArgumentOfAFunctionHasTheCharacterSetOfTheColumn(String condition) throws Exception {
+        servers.assertSameResult("mariadb", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE customer (name VARCHAR(9) CHARACTER SET latin1);
+                    INSERT INTO customer VALUES (x'E9')""");
+            try (var statement = session.connection().prepareStatement("SELECT " + condition + " FROM customer")) {
+                statement.setBytes(1, new byte[] {(byte) 0xC3, (byte) 0xA9});
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getString(1) : "no row";
+            }
+        });
+    }
+
     @Test
     @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
     void castToTextKeepsTheScaleOfTheSelectedBranch() throws Exception {

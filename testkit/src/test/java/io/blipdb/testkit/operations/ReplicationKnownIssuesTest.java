@@ -61,6 +61,8 @@ class ReplicationKnownIssuesTest {
     @ValueSource(
             strings = {
                 "ADD half DECIMAL(9, 2) AS (id / 2) STORED",
+                "ADD padded_id VARCHAR(9) AS (LPAD(id, 5, 0)) STORED",
+                "ADD ends_on DATE, ADD end_key DATE AS (IFNULL(ends_on, '9999-12-31')) STORED",
                 "MODIFY code VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin"
             })
     @ExpectedFailure(
@@ -133,6 +135,23 @@ class ReplicationKnownIssuesTest {
             message = "the replica's error.*(Invalid use of NULL|can't have a default value|SQL syntax)")
     void replicaAppliesAnAcceptedDefinition(String sql) throws Exception {
         assertReplicaApplies("CREATE TABLE seat (id INT PRIMARY KEY); INSERT INTO seat VALUES (1); " + sql);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "followed_view_gets_other_label", message = "the follower's error.*My_exp_id")
+    void labelThatRepeatsAColumnOfAWildcardIsFollowed() throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
+            followed.getSource().executeSql("""
+                    CREATE DATABASE shop;
+                    USE shop;
+                    CREATE TABLE seat (id INT PRIMARY KEY);
+                    CREATE VIEW pair AS SELECT *, 'id' FROM seat;
+                    CREATE VIEW report AS SELECT My_exp_id FROM pair""");
+
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .as("the follower's error")
+                    .isEmpty();
+        }
     }
 
     private void assertReplicaApplies(String script) throws Exception {

@@ -244,7 +244,10 @@ public final class SetRelation implements Relation {
                 && block.windows().isEmpty();
     }
 
-    /** As in an assignment, the text of a number has all its computed digits that fit {@code type}, and no display format. */
+    /**
+     * As in an assignment, the text of a number has all its computed digits that fit {@code type}, and a display format
+     * only in a TEXT or BLOB.
+     */
     private static Expression convertValue(Expression value, SqlType type) {
         if (type.kind() == TypeKind.BINARY) {
             return Casts.createCast(value, type, true);
@@ -256,7 +259,7 @@ public final class SetRelation implements Relation {
                             Operand.asDecimal(value),
                             (number, _) -> Ascii.truncate(number.toPlainString(), maxLength, ""));
         }
-        SqlType source = type.isString() ? value.type().withoutDisplayFormat() : value.type();
+        SqlType source = type.isString() && !type.isLargeObject() ? value.type().withoutDisplayFormat() : value.type();
         return Coercions.coerceTo(Coercions.coerceTo(value, source), type);
     }
 
