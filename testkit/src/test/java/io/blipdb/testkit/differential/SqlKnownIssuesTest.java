@@ -4,6 +4,7 @@ import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,26 @@ class SqlKnownIssuesTest {
                 statement.setBytes(1, new byte[] {(byte) 0xC3, (byte) 0xA9});
                 var rows = statement.executeQuery();
                 return rows.next() ? rows.getString(1) : "no row";
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CONCAT(code, ?)", "code LIKE CONCAT('%', ?, '%')", "code = UPPER(?)"})
+    @ExpectedFailure(
+            issue = "unconvertible_function_parameter_is_accepted",
+            message = "MySQL: error (1267|3854), BlipDB: true")
+    void unconvertibleArgumentOfAFunctionIsRefused(String expression) throws Exception {
+        servers.assertSameResult("mariadb", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
+                    INSERT INTO seat VALUES ('a')""");
+            try (var statement = session.connection().prepareStatement("SELECT " + expression + " FROM seat")) {
+                statement.setString(1, "é");
+                return String.valueOf(statement.executeQuery().next());
+            } catch (SQLException error) {
+                return "error " + error.getErrorCode();
             }
         });
     }
