@@ -98,6 +98,21 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DESCRIBE shop.seat", "DELETE FROM shop.seat"})
+    @ExpectedFailure(issue = "initial_savepoint_fails_replay", message = "the error of the read.*but was: 1213")
+    void transactionThatBeginsWithASavepointOutlivesTheCrashOfItsNode(String statement) {
+        SimulatedClient client = router.openClient();
+        SimulatedNode node = findNode(client);
+        router.executeRequest(client, "SET autocommit = 0, SESSION transaction_read_only = 1; SAVEPOINT nested");
+        var _ = router.tryRequest(client, statement);
+        node.kill();
+
+        assertThat(router.tryRequest(client, "SELECT price FROM shop.seat").errorNumber())
+                .as("the error of the read")
+                .isZero();
+    }
+
     /** A transaction that has asked for its node's name cannot be replayed on another node. */
     private SimulatedNode findNode(SimulatedClient client) {
         String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();
