@@ -1,0 +1,11 @@
+# What the fixes of release 0.3.0 cost the on-sale
+
+[Performance](../docs/performance.md) has the latest figures and their method. These are the earlier measurements, each of three alternating runs.
+
+| | 56a8900f | 947b8e43 | 56a8900f, busy host | 40e730a9, busy host |
+|---|--:|--:|--:|--:|
+| Write transactions a second | 15,331; 19,417; 20,919 | 14,540; 17,355; 16,964 | 8,083; 4,439; 11,478 | 8,005; 4,593; 13,831 |
+| Median write latency, ms | 22.5; 18.6; 17.4 | 36.9; 30.6; 31.3 | 43.5; 77.1; 30.0 | 71.6; 122.0; 40.8 |
+| Write p99, ms | 51.9; 42.6; 38.7 | 67.2; 57.3; 58.1 | 121.2; 214.1; 68.7 | 138.0; 234.5; 77.1 |
+
+The later commit also locks foreign key parents, index entries and cold counters. Its host varied too much to show what that costs in throughput.
