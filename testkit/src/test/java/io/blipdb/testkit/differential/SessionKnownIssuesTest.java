@@ -83,6 +83,18 @@ class SessionKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "empty_name_gets_other_error", message = "MySQL: error 1103.*BlipDB: error 1146")
+    void emptyTableNameInAQueryIsInvalid() throws Exception {
+        servers.assertSameResult("SELECT * FROM ``");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "empty_name_gets_other_error", message = "MySQL: error 1109.*BlipDB: error 1103")
+    void emptyDeleteTargetIsUnknown() throws Exception {
+        servers.assertSameResult("CREATE TABLE seat (id INT); DELETE shop.`` FROM seat");
+    }
+
+    @Test
     @ExpectedFailure(issue = "dumped_label_loses_carriage_return", message = "MySQL: true, BlipDB: false")
     void copiedViewKeepsALabelWithALineBreak() throws Exception {
         servers.assertSameResult("mysql", "", connector -> {

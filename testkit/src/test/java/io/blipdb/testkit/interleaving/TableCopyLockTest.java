@@ -122,6 +122,19 @@ class TableCopyLockTest {
         assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
     }
 
+    @Test
+    @ExpectedFailure(issue = "converted_key_locks_other_rows", message = "the free row")
+    void lockCoversNoOtherRowAfterConversionOfPrimaryKey() {
+        cluster.executeScript(waiter, "INSERT INTO t VALUES (70, 700, 0, 3); COMMIT");
+        cluster.executeStatement(holder, "SELECT paid FROM t WHERE id = 70 FOR UPDATE");
+        alterTable("MODIFY id DECIMAL(10, 1)");
+
+        assertThat(cluster.executeStatement(waiter, "SELECT price FROM t WHERE id = 7 FOR UPDATE SKIP LOCKED")
+                        .listKeys())
+                .as("the free row")
+                .containsExactly("1");
+    }
+
     @ParameterizedTest
     @CsvSource({"MODIFY id VARCHAR(10)", "'DROP PRIMARY KEY, ADD PRIMARY KEY (code)'"})
     void changeOfPrimaryKeyLocksNoFreeRow(String action) {

@@ -145,6 +145,22 @@ class UpgradeKnownIssuesTest {
         assertThat(write.errorNumber()).as("the write").isZero();
     }
 
+    @Test
+    @ExpectedFailure(issue = "new_child_generates_other_key", message = "the insert.*but was: 1452")
+    void newChildGeneratesTheKeyOfItsEarlierParent() {
+        String columns = "code INT(4) ZEROFILL, label VARCHAR(9) AS (code) STORED UNIQUE";
+        cluster.executeScript(
+                first, "CREATE TABLE shop.seat (%s); INSERT INTO shop.seat (code) VALUES (49)".formatted(columns));
+        migrateArtist();
+        cluster.executeScript(
+                first,
+                "CREATE TABLE shop.ticket (%s, FOREIGN KEY (label) REFERENCES shop.seat (label))".formatted(columns));
+
+        Response insert = tryStatement(first, "INSERT INTO shop.ticket (code) VALUES (49)");
+
+        assertThat(insert.errorNumber()).as("the insert").isZero();
+    }
+
     /** Stores a parent row and its child at cluster version 1, and returns once their tables are migrated. */
     private void migrateArtist() {
         cluster.executeScript(first, """

@@ -1,0 +1,12 @@
+# Locks cover other rows after a key is converted (open)
+
+**Found by** an independent test of [the undone wait for row locks](bug-primary-key-change-locks-free-rows.md).
+
+**Symptom.** A transaction holds row 10, and another session changes the primary key from `INT` to `DECIMAL(10,1)`. `SKIP LOCKED` then skips the free row 1.
+A new first `ENUM` member does the same. After a change to or from `VARCHAR`, a range lock can cover every row.
+
+**Cause.** `StorageAssignment` records the former keyspace although its keys are converted, so statements compare their new key bytes with locks on old ones.
+
+**Open.** No fix was tried.
+
+**Test.** `TableCopyLockTest.lockCoversNoOtherRowAfterConversionOfPrimaryKey`.
