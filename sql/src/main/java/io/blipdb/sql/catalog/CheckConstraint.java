@@ -1,8 +1,6 @@
 package io.blipdb.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A condition, as SQL text, that must not be false for any row while it is {@code enforced}.
  *
  * @param partitionScheme the partitions whose bounds the condition stands for, or null
- * @param explicitlyNamed whether the CHECK clause had a name; false for a check that an earlier release has stored
+ * @param explicitlyNamed whether the CHECK clause had a name; null for a check that an earlier release has stored
  */
 public record CheckConstraint(
         String name,
@@ -19,8 +17,7 @@ public record CheckConstraint(
         boolean enforced,
         @Nullable PartitionScheme partitionScheme,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean explicitlyNamed) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean explicitlyNamed) {
     /** Returns whether a CHECK clause created this constraint. No statement can see or name any other. */
     public boolean isDeclared() {
         return partitionScheme == null;

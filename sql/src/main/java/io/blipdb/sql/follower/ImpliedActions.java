@@ -1,5 +1,7 @@
 package io.blipdb.sql.follower;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CheckConstraint;
@@ -99,10 +101,13 @@ final class ImpliedActions {
                         column.name().equalsIgnoreCase(name) && column.type().isLargeObject()));
     }
 
-    /** A dump of BlipDB spells out the generated name of a JSON column's check. */
-    private static boolean isUnnamedOnSource(CheckConstraint check) {
+    /**
+     * A dump of BlipDB spells out the generated name of a JSON column's check. Any other check of an earlier release
+     * can be the table's, so it counts as named.
+     */
+    static boolean isUnnamedOnSource(CheckConstraint check) {
         return GENERATED_NAME.matcher(check.name()).matches()
-                && (!check.explicitlyNamed()
+                && (!requireNonNullElse(check.explicitlyNamed(), true)
                         || JSON_CONDITION.matcher(check.expression()).matches());
     }
 

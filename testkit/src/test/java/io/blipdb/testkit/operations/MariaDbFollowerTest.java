@@ -191,6 +191,76 @@ class MariaDbFollowerTest {
                 """ + script);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"JSON_SET('{}', '$.seat', details)", "JSON_OBJECT('seat', details)"})
+    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the nested type.*STRING")
+    void jsonColumnIsNestedAsADocument(String expression) throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('{}')");
+
+        assertThat(executeSql(
+                        followed.getNode(),
+                        "SELECT JSON_TYPE(JSON_EXTRACT(%s, '$.seat')) FROM shop.sale".formatted(expression)))
+                .as("the nested type")
+                .containsExactly("OBJECT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (cost INT, CHECK (cost > 0)); ALTER TABLE sale DROP cost, ADD price INT, ADD CHECK (price > 0); ALTER TABLE sale DROP CONSTRAINT IF EXISTS CONSTRAINT_1",
+                "CREATE TABLE draft (price INT, CONSTRAINT draft_chk_1 CHECK (price > 0)); RENAME TABLE draft TO sale; ALTER TABLE sale DROP CONSTRAINT IF EXISTS draft_chk_1"
+            })
+    @ExpectedFailure(issue = "follower_keeps_dropped_check", message = "the client's error.*but was: 3819")
+    void droppedCheckWithAGeneratedNameRefusesNoRow(String script) throws Exception {
+        followScript("GRANT INSERT ON shop.* TO seller@localhost; USE shop; " + script);
+
+        assertEqualErrorCodes(PASSWORD, "INSERT INTO shop.sale VALUES (0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP USER seller@localhost, missing", "DROP VIEW shop.report, shop.missing"})
+    @ExpectedFailure(
+            issue = "follower_stops_at_partly_failed_drop",
+            message = "the follower's error.*failed on the source")
+    void partlyFailedDropOfUsersOrViewsIsFollowed(String sql) throws Exception {
+        followScript("CREATE VIEW shop.report AS SELECT 1");
+        assertThatThrownBy(() -> followed.getSource().executeSql(sql)).hasMessageContaining("missing");
+
+        followScript("INSERT INTO shop.seat VALUES (1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE USER seller@localhost",
+                "CREATE ROLE sales; GRANT sales TO seller@localhost WITH ADMIN OPTION; REVOKE ADMIN OPTION FOR sales FROM seller@localhost",
+                "CREATE ROLE sales WITH ADMIN seller@localhost",
+                "ALTER USER seller@localhost PASSWORD EXPIRE",
+                "GRANT BINLOG ADMIN ON *.* TO seller@localhost",
+                "ALTER USER seller@localhost IDENTIFIED VIA mysql_native_password"
+            })
+    @ExpectedFailure(issue = "follower_stops_at_account_statements", message = "the follower's error.*support")
+    void accountStatementIsFollowed(String script) throws Exception {
+        followScript(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER ONLINE TABLE shop.seat ADD price INT",
+                "ALTER TABLE IF EXISTS shop.seat ADD price INT",
+                "ALTER TABLE shop.seat WAIT 60 ADD price INT",
+                "ALTER TABLE shop.seat ADD price INT, ALGORITHM = NOCOPY",
+                "ALTER TABLE shop.seat ADD note TEXT NOT NULL COMPRESSED",
+                "CREATE TABLE shop.sale (cost INT, price INT CHECK (price > cost))"
+            })
+    @ExpectedFailure(
+            issue = "follower_stops_at_mariadb_syntax",
+            message = "the follower's error.*(syntax is not supported|references other column)")
+    void syntaxOfMariaDbIsFollowed(String sql) throws Exception {
+        followScript(sql);
+    }
+
     private void followScript(String script) throws Exception {
         followed.getSource().executeSql(script);
         assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))

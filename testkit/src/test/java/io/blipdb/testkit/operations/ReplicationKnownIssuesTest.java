@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which replication from or to a real server stops at valid input. */
@@ -154,6 +155,41 @@ class ReplicationKnownIssuesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "MYSQL | CREATE TABLE seat (price INT, CHECK (price > 0)); CREATE TABLE sale (price INT, CHECK (price > 0))",
+                "MARIADB | CREATE TABLE seat (price INT CHECK (price > 0)); ALTER TABLE seat RENAME COLUMN price TO cost; ALTER TABLE seat ADD CHECK (cost < 9)"
+            })
+    @ExpectedFailure(
+            issue = "replica_of_follower_gets_other_checks",
+            message = "(?i)the replica's error.*Duplicate check constraint name")
+    void replicaOfAFollowerAppliesChecks(Product product, String script) throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC");
+                var replica = new SourceServer(
+                        product, directory.resolve("replica"), "--loose-replica-parallel-workers=0", "--server-id=77");
+                Connection connection = Operator.openConnection(followed.getNode())) {
+            executeScript(connection, """
+                    CREATE USER follower IDENTIFIED WITH %s BY '%s';
+                    GRANT REPLICATION SLAVE ON *.* TO follower;
+                    SET GLOBAL binlog_dialect = '%s', log_bin = ON""".formatted(
+                            product == Product.MYSQL ? "caching_sha2_password" : "mysql_native_password",
+                            SourceServer.PASSWORD,
+                            product));
+            replica.changeSource(
+                    followed.getNode(),
+                    "SOURCE_SSL = 1, SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
+                            .formatted(executeSql(connection, "SHOW BINARY LOG STATUS")
+                                    .toArray()));
+            followed.getSource().executeSql("CREATE DATABASE shop; USE shop; " + script);
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .isEmpty();
+
+            assertReplicaReaches(replica, executeSql(connection, "SHOW BINARY LOG STATUS"));
+        }
+    }
+
     private void assertReplicaApplies(String script) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
                 var replica =
@@ -174,15 +210,19 @@ class ReplicationKnownIssuesTest {
                 executeScript(connection, "CREATE DATABASE shop; USE shop; " + script);
                 end = executeSql(connection, "SHOW BINARY LOG STATUS");
             }
-            replica.executeSql("START REPLICA");
-            Operator.waitUntil("the replica stops or reaches " + end, () -> {
-                Map<String, String> status = replica.readReplicaStatus();
-                return !status.get("Last_SQL_Error").isEmpty() || SourceServer.hasReached(status, end);
-            });
-
-            assertThat(replica.readReplicaStatus().get("Last_SQL_Error"))
-                    .as("the replica's error")
-                    .isEmpty();
+            assertReplicaReaches(replica, end);
         }
+    }
+
+    private static void assertReplicaReaches(SourceServer replica, List<String> end) throws Exception {
+        replica.executeSql("START REPLICA");
+        Operator.waitUntil("the replica stops or reaches " + end, () -> {
+            Map<String, String> status = replica.readReplicaStatus();
+            return !status.get("Last_SQL_Error").isEmpty() || SourceServer.hasReached(status, end);
+        });
+
+        assertThat(replica.readReplicaStatus().get("Last_SQL_Error"))
+                .as("the replica's error")
+                .isEmpty();
     }
 }
