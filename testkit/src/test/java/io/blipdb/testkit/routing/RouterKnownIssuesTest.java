@@ -9,6 +9,7 @@ import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -113,9 +114,49 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    /** A transaction that has asked for its node's name cannot be replayed on another node. */
+    /** After a cut of 7 s, TCP's exponential backoff delays the next retransmission until about 13 s. */
+    @Test
+    @ExpectedFailure(issue = "long_cut_fails_routed_writer", message = "the error of the commit.*but was: 1213")
+    void writerWhoseReplayDiffersOutlastsTheRetransmissionDelay() {
+        SimulatedClient writer = router.openClient();
+        router.executeRequest(writer, "BEGIN; UPDATE shop.seat SET price = 200 WHERE id = 1");
+        Runnable resume =
+                ProcessFaults.stallDevice(cluster.getRoute(findNodeId(writer)).requests());
+        cluster.runFor(Duration.ofSeconds(13));
+        resume.run();
+
+        assertThat(router.tryRequest(writer, "COMMIT").errorNumber())
+                .as("the error of the commit")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "waiting_transaction_loses_named_lock",
+            message = "IS_FREE_LOCK after the eviction.*but was: \"1\"")
+    void namedLockOfAWaitingWriterOutlastsAnEviction() {
+        SimulatedClient holder = router.openClient();
+        router.executeRequest(holder, "DO GET_LOCK('job', 0); BEGIN; UPDATE shop.seat SET price = 200 WHERE id = 1");
+        var _ = ProcessFaults.pauseNode(findNode(holder));
+        cluster.runFor(Duration.ofSeconds(8));
+        var _ = router.pause();
+        cluster.runFor(Duration.ofSeconds(4));
+        var otherRouter = new ScriptedRouter("other", cluster);
+
+        assertThat(otherRouter
+                        .executeRequest(otherRouter.openClient(), "SELECT IS_FREE_LOCK('job')")
+                        .getFirst())
+                .as("IS_FREE_LOCK after the eviction")
+                .isEqualTo("0");
+    }
+
     private SimulatedNode findNode(SimulatedClient client) {
+        return cluster.getNodes().getNode(findNodeId(client));
+    }
+
+    /** A transaction that has asked for its node's name cannot be replayed on another node. */
+    private int findNodeId(SimulatedClient client) {
         String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();
-        return cluster.getNodes().getNode(Integer.parseInt(name.substring("node".length())));
+        return Integer.parseInt(name.substring("node".length()));
     }
 }

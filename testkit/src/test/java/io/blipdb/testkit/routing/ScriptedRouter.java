@@ -85,6 +85,11 @@ final class ScriptedRouter {
         cluster.runFor(BLIP_DURATION);
     }
 
+    /** Pauses the router, and returns the action that resumes it. */
+    Runnable pause() {
+        return router.pause();
+    }
+
     RouterStatus getStatus() {
         return router.getCore().getStatus();
     }
