@@ -26,9 +26,7 @@ A first attempt limited deletions by the free space alone. No node exited, but r
 
 **Cost.** With those keys, volumes of 500 MiB took 180,000 rows instead of about 250,000. Three nodes then deleted all of them in 23 s (one run).
 
-**Limits.** [An old snapshot still stops deletions](bug-old-snapshot-limits-deletions-on-full-disk.md). Three cases follow from the code and were not reproduced.
+**Limits.** [An old snapshot still stops deletions](bug-old-snapshot-limits-deletions-on-full-disk.md).
+[A flush of long keys](bug-flush-of-long-keys-stops-full-node.md) or [a lack of inodes](bug-inode-exhaustion-stops-node.md) can still end a node.
 A reservation lasts 2 s and is known only to its node, so many large transactions that commit together can exceed the space, as inserts can.
-The log that a lagging member has yet to apply counts only once. On a volume below 1 GiB that other files exhaust, the ballast can be smaller than one
-recovery point, so the first flush after a start would fail.
-
-Inodes are not measured. On a volume of 512 MiB with only 512 of them, a node could not create a file, and exited.
+That follows from the code and was not reproduced.
