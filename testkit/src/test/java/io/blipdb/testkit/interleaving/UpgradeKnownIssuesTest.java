@@ -161,6 +161,20 @@ class UpgradeKnownIssuesTest {
         assertThat(insert.errorNumber()).as("the insert").isZero();
     }
 
+    /** Release 0.1.0 stores this text, so a unique key finds its rows only by the same text. */
+    @Test
+    @ExpectedFailure(issue = "stored_double_text_is_outdated", message = "the stored text")
+    void storedTextOfAnEarlierDefinitionKeepsTheScaleOfItsDouble() {
+        cluster.executeScript(first, """
+                CREATE TABLE shop.seat (price DOUBLE(8, 2), label VARCHAR(19) AS (price) STORED UNIQUE);
+                INSERT INTO shop.seat (price) VALUES (1.5)""");
+
+        assertThat(cluster.executeStatement(first, "SELECT label FROM shop.seat")
+                        .listKeys())
+                .as("the stored text")
+                .containsExactly("1.50");
+    }
+
     /** Stores a parent row and its child at cluster version 1, and returns once their tables are migrated. */
     private void migrateArtist() {
         cluster.executeScript(first, """
