@@ -9,5 +9,6 @@
 **Fix.** For a text column, `SetRelation` disables that rounding, and converts numbers as an assignment does, so `BIT` and `ZEROFILL` values give their digits too.
 
 **Still open.** MySQL drops the fraction of a computed zero, truncates `1 / 3` one digit earlier, and does not round under a `DISTINCT` that follows grouping.
+It also keeps the digits of a quotient that `HAVING` or `ORDER BY` uses, or that becomes a binary string. It gives `1.1000000238` for the FLOAT 1.1, `2.5` for a `DOUBLE(6, 2)` and `0` for the YEAR 0.
 
-**Tests.** `QueryComparisonTest.quotientInAUnionWithTextKeepsItsDigits` and, for the open case, `SqlKnownIssuesTest.computedZeroInAUnionWithTextHasNoFraction`.
+**Tests.** `QueryComparisonTest.quotientInAUnionWithTextKeepsItsDigits` and, for the open cases, `SqlKnownIssuesTest.computedZeroInAUnionWithTextHasNoFraction` and `numberInAUnionWithTextHasTheDigitsOfMySql`.

@@ -38,6 +38,18 @@ class DefinitionKnownIssuesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"`` READ", "missing READ, missing READ"})
+    @ExpectedFailure(issue = "invalid_lock_tables_releases_locks", message = "MySQL: error 1205, BlipDB: 1 affected")
+    void lockTablesWithAnInvalidNameKeepsTheEarlierLocks(String locks) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            connector
+                    .openSession()
+                    .executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; LOCK TABLES " + locks);
+            return connector.openSession().executeScript("SET lock_wait_timeout = 1; INSERT INTO draft VALUES (1)");
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"RENAME TABLE seat TO hall_seat", "ALTER TABLE seat CHANGE id seat_id INT"})
     @ExpectedFailure(
             issue = "read_locked_child_refuses_parent_rename",

@@ -1,6 +1,7 @@
 package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -228,6 +229,66 @@ class SqlKnownIssuesTest {
                 return "error " + error.getErrorCode();
             }
         });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "concat_of_binary_parameters_is_binary", message = "MySQL: String, BlipDB: byte\\[]")
+    void concatenationOfStreamParametersIsText() throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            try (var statement = connector.openSession().connection().prepareStatement("SELECT CONCAT(?, ?)")) {
+                statement.setBinaryStream(1, new ByteArrayInputStream(new byte[] {'a'}));
+                statement.setBinaryStream(2, new ByteArrayInputStream(new byte[] {'b'}));
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getObject(1).getClass().getSimpleName() : "no row";
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COALESCE(?, note)", "CONCAT(note, ?)"})
+    @ExpectedFailure(issue = "invalid_parameter_bytes_are_replaced", message = "MySQL: error 1366, BlipDB: 1 affected")
+    void invalidBytesOfAParameterAreNotStoredAsText(String expression) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
+                INSERT INTO seat VALUES ('a');
+                SET @value = x'FF';
+                PREPARE query FROM 'UPDATE seat SET note = %s';
+                EXECUTE query USING @value""".formatted(expression));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "union_drops_zerofill_of_decimal", message = "MySQL: \\[0001.50, x], BlipDB: \\[1.50, x]")
+    void decimalInAUnionWithALargeObjectKeepsItsZerofill() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (price DECIMAL(6, 2) ZEROFILL, note TEXT);
+                INSERT INTO sale VALUES (1.5, 'x');
+                SELECT price FROM sale UNION ALL SELECT note FROM sale""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT weight FROM sale UNION ALL SELECT 'x'",
+                "SELECT price FROM sale UNION ALL SELECT 'x'",
+                "SELECT season FROM sale UNION ALL SELECT 'x'",
+                "SELECT id / 3 AS ratio FROM sale HAVING ratio > 0 UNION ALL SELECT 'x'"
+            })
+    @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[[0-9.]+, x], BlipDB: \\[[0-9.]+, x]")
+    void numberInAUnionWithTextHasTheDigitsOfMySql(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, weight FLOAT, price DOUBLE(6, 2), season YEAR);
+                INSERT INTO sale VALUES (1, 1.1, 2.5, 0);
+                """ + query);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "view_confuses_tables_with_one_alias", message = "MySQL: error 1052, BlipDB: \\[null]")
+    void viewDoesNotReadADerivedTableInsteadOfATableOfTheSameName() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT);
+                INSERT INTO seat VALUES (2);
+                CREATE VIEW report AS SELECT id FROM (SELECT 1 AS id) seat RIGHT JOIN seat USING (id);
+                SELECT * FROM report""");
     }
 
     @Test

@@ -190,27 +190,83 @@ class ReplicationKnownIssuesTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(issue = "followed_view_reads_derived_table", message = "the view's rows")
+    void columnWithADatabaseInAFollowedViewSkipsADerivedTable() throws Exception {
+        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
+            followed.getSource().executeSql("""
+                    CREATE DATABASE shop;
+                    USE shop;
+                    CREATE TABLE seat (id INT PRIMARY KEY);
+                    INSERT INTO seat VALUES (1);
+                    CREATE VIEW report AS SELECT (SELECT shop.seat.id FROM (SELECT 5 id) seat) AS id FROM seat""");
+            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                    .isEmpty();
+
+            assertThat(executeSql(followed.getNode(), "SELECT id FROM shop.report"))
+                    .as("the view's rows")
+                    .containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "code CHAR(9), upper_code VARCHAR(9) AS (UPPER(code)) STORED",
+                "sold_on DATE, week_number INT AS (EXTRACT(WEEK FROM sold_on)) STORED"
+            })
+    @ExpectedFailure(
+            issue = "mariadb_replica_stops_at_stored_column",
+            message = "the replica's error.*GENERATED ALWAYS")
+    void mariaDbReplicaAppliesAnAcceptedStoredColumn(String columns) throws Exception {
+        assertReplicaApplies(Product.MARIADB, "CREATE TABLE seat (id INT PRIMARY KEY, " + columns + ")");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "mariadb_replica_compares_rounded_quotient", message = "the replica's rows")
+    void storedComparisonOfAQuotientIsEqualOnAMariaDbReplica() throws Exception {
+        assertReplicaApplies(Product.MARIADB, """
+                CREATE TABLE seat (id INT PRIMARY KEY);
+                INSERT INTO seat VALUES (1);
+                ALTER TABLE seat ADD is_exact INT AS (id / 3 * 3 = id) STORED""", "SELECT is_exact FROM shop.seat");
+    }
+
     private void assertReplicaApplies(String script) throws Exception {
+        assertReplicaApplies(Product.MYSQL, script);
+    }
+
+    /** Asserts that a replica of {@code product} applies {@code script}, and then answers {@code queries} as its source does. */
+    private void assertReplicaApplies(Product product, String script, String... queries) throws Exception {
+        boolean isMySql = product == Product.MYSQL;
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
                 var replica =
-                        new SourceServer(Product.MYSQL, directory.resolve("replica"), "--replica-parallel-workers=0")) {
+                        new SourceServer(product, directory.resolve("replica"), "--loose-replica-parallel-workers=0")) {
             cluster.start();
             LocalNode node = cluster.getNode("node1");
             List<String> end;
             try (Connection connection = Operator.openConnection(node)) {
                 executeScript(connection, """
-                        CREATE USER follower IDENTIFIED BY '%s';
+                        CREATE USER follower IDENTIFIED WITH %s BY '%s';
                         GRANT REPLICATION SLAVE ON *.* TO follower;
-                        SET GLOBAL log_bin = ON""".formatted(SourceServer.PASSWORD));
+                        SET GLOBAL binlog_dialect = '%s', log_bin = ON""".formatted(
+                        isMySql ? "caching_sha2_password" : "mysql_native_password", SourceServer.PASSWORD, product));
                 replica.changeSource(
                         node,
-                        "SOURCE_SSL = 1, SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
-                                .formatted(executeSql(connection, "SHOW BINARY LOG STATUS")
-                                        .toArray()));
+                        (isMySql ? "SOURCE_SSL = 1, " : "")
+                                + "SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
+                                        .formatted(executeSql(connection, "SHOW BINARY LOG STATUS")
+                                                .toArray()));
                 executeScript(connection, "CREATE DATABASE shop; USE shop; " + script);
                 end = executeSql(connection, "SHOW BINARY LOG STATUS");
             }
             assertReplicaReaches(replica, end);
+            try (Connection connection = replica.openConnection()) {
+                for (String query : queries) {
+                    assertThat(executeSql(connection, query))
+                            .as("the replica's rows")
+                            .isEqualTo(executeSql(node, query));
+                }
+            }
         }
     }
 

@@ -1,0 +1,9 @@
+# A MariaDB replica stops at a stored column
+
+**Found by** an independent test of the fixes of queries. **Open**; no fix was tried.
+
+**Symptom.** In the `MARIADB` dialect, `code CHAR(9), upper_code VARCHAR(9) AS (UPPER(code)) STORED` is accepted, and stops the replica with 1901. So does `EXTRACT(WEEK FROM sold_on)`. With a `VARCHAR` operand, the replica continues.
+
+**Cause.** MariaDB refuses to store an expression that depends on a session setting, here `PAD_CHAR_TO_FULL_LENGTH` or `default_week_format`. BlipDB does not check that rule.
+
+**Test.** `ReplicationKnownIssuesTest.mariaDbReplicaAppliesAnAcceptedStoredColumn`.
