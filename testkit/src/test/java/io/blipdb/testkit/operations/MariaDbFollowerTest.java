@@ -252,11 +252,14 @@ class MariaDbFollowerTest {
                 "ALTER TABLE shop.seat WAIT 60 ADD price INT",
                 "ALTER TABLE shop.seat ADD price INT, ALGORITHM = NOCOPY",
                 "ALTER TABLE shop.seat ADD note TEXT NOT NULL COMPRESSED",
+                "DROP VIEW IF EXISTS shop.seat",
+                "ALTER TABLE shop.seat ADD CHECK (id = 1 || id = 2); SET sql_mode = 'PIPES_AS_CONCAT'; ALTER TABLE shop.seat RENAME COLUMN id TO code",
                 "CREATE TABLE shop.sale (cost INT, price INT CHECK (price > cost))"
             })
     @ExpectedFailure(
             issue = "follower_stops_at_mariadb_syntax",
-            message = "the follower's error.*(syntax is not supported|references other column)")
+            message =
+                    "the follower's error.*(syntax is not supported|references other column|is not VIEW|as concatenation)")
     void syntaxOfMariaDbIsFollowed(String sql) throws Exception {
         followScript(sql);
     }
