@@ -32,7 +32,7 @@ An independent test of that fix still sold a seat twice in the first four cases 
 | The founder that was cut off was the sequencer of the snapshots' epoch. | It continued without an election. | An unconfirmed member that waits for its file's members promises a new epoch at its start. |
 
 **Tests.** Each case has one in `SimulatedGrowthRollbackTest`, which fails without its rule. The first four pass on real processes.
-Of 4,000 random seeds, none failed a safety invariant. Three failed `Progress` in the intended wait for an absent new member, which the simulated operator did not know of; it now confirms the disks there.
+Of 4,000 random seeds, none failed a safety invariant. Three failed `Progress` in [the wait for an absent new member](bug-absent-new-member-blocks-reboot.md).
 
 **Cost.** Below cluster version 4, a reboot of all waits for a removed member with the highest id while a file lists it. `/ready` says to delete its table or to confirm the disks.
 One file that lists an absent future member now suffices for the wait. `node recover`, and the status of earlier releases, show epochs with their offsets.

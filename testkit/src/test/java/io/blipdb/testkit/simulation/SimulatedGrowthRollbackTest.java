@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Volumes that return to a time before the cluster grew. */
@@ -309,6 +310,16 @@ class SimulatedGrowthRollbackTest {
 
             assertResumeAfterReboots(test, test.getNodes(0, 1, 2), _ -> members);
         }
+    }
+
+    @ParameterizedTest
+    @FieldSource("io.blipdb.testkit.simulation.RandomSimulationTest#ABSENT_MEMBER_SEEDS")
+    @ExpectedFailure(
+            issue = "absent_new_member_blocks_reboot",
+            message = "Progress: timed out waiting until every running member commits")
+    void rebootedVotersResumeWithoutAnAbsentNewMember(long seed) {
+        assertThat(RandomSimulation.runSeed(seed, Variant.PRODUCTION, _ -> {}).failure())
+                .isNull();
     }
 
     @Test

@@ -42,21 +42,9 @@ public final class FailureBudget {
      */
     public boolean canProveCommitsWithout(Set<Integer> nodeIds) {
         Predicate<Voter> isLost = selectSurvivors(nodeIds).negate();
-        return !mustAwaitNewcomer(nodeIds)
-                && listPossibleSets().stream()
-                        .allMatch(set -> listPossibleRollbacks(set)
-                                .noneMatch(rolledBack -> DiskLedger.isQuorum(set, isLost.or(rolledBack::contains))));
-    }
-
-    /** Returns whether a quorum of lost and rebooted voters may have forgotten the first vote of one of {@code lostIds}. */
-    private boolean mustAwaitNewcomer(Set<Integer> lostIds) {
-        Predicate<Voter> mayHaveForgotten = selectSurvivors(lostIds)
-                .negate()
-                .or(voter -> cluster.getNode(voter.memberId()).wasRebooted());
-        return lostIds.stream()
-                        .anyMatch(id -> getLedger().getVoterSets().stream().allMatch(set -> set.findVoter(id) == null))
-                && getLedger().listCurrentVoterSets().stream()
-                        .anyMatch(set -> DiskLedger.isQuorum(set, mayHaveForgotten));
+        return listPossibleSets().stream()
+                .allMatch(set -> listPossibleRollbacks(set)
+                        .noneMatch(rolledBack -> DiskLedger.isQuorum(set, isLost.or(rolledBack::contains))));
     }
 
     private Stream<Set<Voter>> listPossibleRollbacks(VoterSet set) {
