@@ -257,7 +257,9 @@ class SqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "union_drops_zerofill_of_decimal", message = "MySQL: \\[0001.50, x], BlipDB: \\[1.50, x]")
+    @ExpectedFailure(
+            issue = "union_with_text_changes_number_format",
+            message = "MySQL: \\[0001.50, x], BlipDB: \\[1.50, x]")
     void decimalInAUnionWithALargeObjectKeepsItsZerofill() throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE sale (price DECIMAL(6, 2) ZEROFILL, note TEXT);
