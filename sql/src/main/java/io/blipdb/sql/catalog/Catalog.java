@@ -95,8 +95,7 @@ public final class Catalog {
         if (objects.views.containsKey(name)) {
             throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "BASE TABLE");
         }
-        throw new SqlException(
-                ErrorCode.NO_SUCH_TABLE, getDatabase(name.database()).name(), name.name());
+        throw new MissingTableException(getDatabase(name.database()).name(), name.name());
     }
 
     public Collection<View> getViews() {

@@ -102,7 +102,9 @@ final class ExecutionContext implements CommandContext {
         PlanPrivileges.checkPrivileges(plan, session, latestCatalog, planTransaction);
         PlanPreconditions.checkExecutable(plan, state, account, planTransaction);
         if (planTransaction != null
-                && (latestCatalog.hasTableLocks() || plan.catalogVersion() != latestCatalog.getVersion())) {
+                && (latestCatalog.hasTableLocks()
+                        || plan.catalogVersion() != latestCatalog.getVersion()
+                        || session.getTableLocks().hasLocks())) {
             getTableLockWait().checkStatement(plan, planTransaction, latestCatalog);
         }
         if (ExternalEffects.hasExternalEffect(plan)) {

@@ -6,6 +6,7 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.MissingTableException;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -15,6 +16,8 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.session.PendingCommit.Response;
+import io.blipdb.sql.session.command.LockedDefinition;
+import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.record.ResponseDigest;
@@ -81,11 +84,23 @@ final class StatementAttempt implements ResultSink {
 
     /** Plans on the local catalog, or on that of the transaction's snapshot if a table has been dropped or changed since. */
     Plan resolveInitialPlan() {
+        Plan plan = resolveLocalPlan();
+        if (state.isInTableLockSnapshot() && plan.executable() instanceof LockedDefinition definition) {
+            // The implicit commit would end the snapshot, and with it the restriction.
+            definition.checkStatement(session.getTableLocks());
+        }
+        return plan;
+    }
+
+    private Plan resolveLocalPlan() {
         LocalCatalog catalogs = session.getEngine().getLocalCatalog();
         Catalog latest = catalogs.getLatest(control.canBlock());
         try {
             return request.resolvePlan(session, latest, control.canBlock());
         } catch (SqlException error) {
+            if (error instanceof MissingTableException missing) {
+                session.getTableLocks().checkTableIsLocked(new TableUse(missing.getTableName(), false));
+            }
             if (!state.getTransaction().hasSnapshot() || !Failures.mayDependOnCatalog(error)) {
                 throw error;
             }

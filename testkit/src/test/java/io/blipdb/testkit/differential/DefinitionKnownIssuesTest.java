@@ -22,34 +22,6 @@ class DefinitionKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "LOCK TABLES draft READ LOCAL; TRUNCATE draft",
-                "LOCK TABLES draft READ LOCAL; DROP TABLE seat",
-                "CREATE TEMPORARY TABLE report (id INT); LOCK TABLES report WRITE; DROP TABLE seat",
-                "LOCK TABLES draft WRITE, draft READ",
-                "LOCK TABLES draft WRITE; SELECT * FROM missing"
-            })
-    @ExpectedFailure(
-            issue = "lock_tables_accepts_refused_statement",
-            message = "MySQL: error (1066|1099|1100), BlipDB: (0 affected|error 1146)")
-    void lockTablesRefusesWhatMySqlRefuses(String script) throws Exception {
-        servers.assertSameResult("CREATE TABLE draft (id INT); CREATE TABLE seat (id INT); " + script);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"`` READ", "missing READ, missing READ"})
-    @ExpectedFailure(issue = "invalid_lock_tables_releases_locks", message = "MySQL: error 1205, BlipDB: 1 affected")
-    void lockTablesWithAnInvalidNameKeepsTheEarlierLocks(String locks) throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            connector
-                    .openSession()
-                    .executeScript("CREATE TABLE draft (id INT); LOCK TABLES draft WRITE; LOCK TABLES " + locks);
-            return connector.openSession().executeScript("SET lock_wait_timeout = 1; INSERT INTO draft VALUES (1)");
-        });
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"RENAME TABLE seat TO hall_seat", "ALTER TABLE seat CHANGE id seat_id INT"})
     @ExpectedFailure(
             issue = "read_locked_child_refuses_parent_rename",

@@ -48,6 +48,45 @@ class DefinitionLockComparisonTest {
         compareAfterLockedStatement("LOCK TABLES missing READ", "SELECT * FROM draft");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "`` READ",
+                "`draft ` READ",
+                "a1234567890123456789012345678901234567890123456789012345678901234 READ",
+                "missing READ, missing READ",
+                "missing READ, draft AS missing READ"
+            })
+    void lockTablesWithAnInvalidNameKeepsTheEarlierLocks(String locks) throws Exception {
+        compareAfterLockedStatement("LOCK TABLES " + locks, "INSERT INTO draft VALUES (1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LOCK TABLES draft READ LOCAL; TRUNCATE draft",
+                "LOCK TABLES draft READ LOCAL; DROP TABLE seat",
+                "LOCK TABLES draft READ LOCAL; UNLOCK TABLES; DROP TABLE seat",
+                "LOCK TABLES draft READ LOCAL; BEGIN; DROP TABLE seat",
+                "LOCK TABLES draft READ LOCAL; LOCK TABLES seat WRITE; DROP TABLE seat",
+                "LOCK TABLES report WRITE; DROP TABLE seat",
+                "LOCK TABLES report WRITE; SELECT * FROM seat",
+                "LOCK TABLES report WRITE; INSERT INTO report VALUES (1)",
+                "LOCK TABLES report WRITE; DROP TABLE report; SELECT * FROM seat",
+                "LOCK TABLES report WRITE; UNLOCK TABLES; DROP TABLE seat",
+                "LOCK TABLES report WRITE; BEGIN; SELECT * FROM seat",
+                "LOCK TABLES draft WRITE, draft READ",
+                "LOCK TABLES draft WRITE, draft AS source READ",
+                "LOCK TABLES draft WRITE; SELECT * FROM missing"
+            })
+    void lockTablesRefusesWhatMySqlRefuses(String script) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE draft (id INT);
+                CREATE TABLE seat (id INT);
+                CREATE TEMPORARY TABLE report (id INT);
+                %s""".formatted(script));
+    }
+
     @Test
     void dropOfTheLastLockedTableEndsItsLock() throws Exception {
         compareAfterLockedStatement("DROP TABLE draft", "CREATE TABLE draft (id INT)");

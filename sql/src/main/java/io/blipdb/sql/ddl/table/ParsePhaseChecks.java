@@ -8,6 +8,8 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableName;
@@ -17,11 +19,11 @@ import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the errors in the names and columns of a schema statement that MySQL reports before its implicit commit. */
+/** Finds the errors in the names and columns of a statement that MySQL reports before its implicit commit. */
 public final class ParsePhaseChecks {
     private ParsePhaseChecks() {}
 
-    public static void checkStatement(SchemaStatement statement) {
+    public static void checkStatement(Statement statement) {
         switch (statement) {
             case SchemaStatement.CreateTable create -> {
                 checkName(create.name());
@@ -45,6 +47,7 @@ public final class ParsePhaseChecks {
             case SchemaStatement.CreateView create -> checkName(create.name());
             case SchemaStatement.DropTable drop -> drop.names().forEach(ParsePhaseChecks::checkName);
             case SchemaStatement.DropView drop -> drop.names().forEach(ParsePhaseChecks::checkName);
+            case SessionStatement.LockTables lock -> lock.locks().forEach(item -> checkName(item.table()));
             default -> {}
         }
     }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Restricts {@code plan} to the tables of its session's LOCK TABLES, and adapts those locks to its renames and drops. */
-record LockedDefinition(SchemaStatement statement, ExecutableStatement plan, NameResolver names, Catalog catalog)
+public record LockedDefinition(SchemaStatement statement, ExecutableStatement plan, NameResolver names, Catalog catalog)
         implements ExecutableStatement {
     @Override
     public Kind getKind() {
@@ -46,7 +46,8 @@ record LockedDefinition(SchemaStatement statement, ExecutableStatement plan, Nam
         }
     }
 
-    private void checkStatement(TableLocks locks) {
+    /** Throws the error of a statement that the latest LOCK TABLES of {@code locks} does not permit. */
+    public void checkStatement(TableLocks locks) {
         switch (statement) {
             case SchemaStatement.CreateTable create -> checkCreation(create.name(), create.ifExists(), locks);
             case SchemaStatement.CreateTableLike create -> checkCreation(create.name(), create.ifExists(), locks);
@@ -77,9 +78,7 @@ record LockedDefinition(SchemaStatement statement, ExecutableStatement plan, Nam
     }
 
     private void checkTable(TableName name, boolean exclusive, TableLocks locks) {
-        TableUse use = new TableUse(names.resolveTable(name), exclusive);
-        locks.checkTableIsLocked(use);
-        locks.checkLockMode(use);
+        locks.checkDefinitionUse(new TableUse(names.resolveTable(name), exclusive));
     }
 
     private List<TableRename> listRenames() {

@@ -1,11 +1,14 @@
 package io.blipdb.sql.session.command;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Stopwatch;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SqlQuoting;
@@ -28,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +47,7 @@ final class TableLockCommands {
      * so that a dump stops no writes.
      */
     static SessionCommand planLock(List<TableLock> locks, PlanningContext planning) {
+        checkDistinctAliases(locks, planning);
         if (locks.stream().allMatch(lock -> !lock.write() && lock.local())) {
             List<TableUse> reads = locks.stream()
                     .map(lock -> new TableUse(resolveTable(lock.table(), planning), false))
@@ -55,6 +60,18 @@ final class TableLockCommands {
                 .toList();
         List<TableUse> allUses = addRelatedTables(uses, planning.getCatalog());
         return SessionCommand.afterCommit(context -> acquireLocks(allUses, context));
+    }
+
+    private static void checkDistinctAliases(List<TableLock> locks, PlanningContext planning) {
+        NameResolver names = new NameResolver(planning.getDefaultDatabase());
+        Set<QualifiedName> aliases = new HashSet<>();
+        for (TableLock lock : locks) {
+            QualifiedName table = names.resolveTable(lock.table());
+            String alias = requireNonNullElse(lock.alias(), table.name());
+            if (!aliases.add(new QualifiedName(table.database(), alias))) {
+                throw new SqlException(ErrorCode.NONUNIQ_TABLE, alias);
+            }
+        }
     }
 
     /** As in MySQL, a WRITE lock also locks the tables that its cascades write, and for reading those that it checks. */
@@ -129,6 +146,7 @@ final class TableLockCommands {
             context.sleepInterruptibly(SNAPSHOT_RETRY_INTERVAL);
         }
         context.getState().markTableLockSnapshot();
+        context.getTableLocks().recordSnapshotReads(reads);
     }
 
     /** Returns false, and leaves no transaction open, if the snapshot has a WRITE lock on one of the tables. */

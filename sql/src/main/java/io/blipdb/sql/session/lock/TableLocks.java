@@ -53,6 +53,9 @@ public final class TableLocks {
     /** What the latest LOCK TABLES has requested, under the current names of its tables. */
     private Set<TableUse> lockedUses = Set.of();
 
+    /** Whether the current LOCK TABLES has only tables that need no lock row, such as temporary ones. */
+    private boolean hasOnlyLocalLocks;
+
     public TableLocks(
             NamedLockService service,
             CatalogTransactions catalogs,
@@ -73,6 +76,10 @@ public final class TableLocks {
     public boolean acquireLocks(List<TableUse> requestedUses, Duration timeout, Consumer<Duration> sleeper) {
         List<TableUse> uses = toEffectiveUses(requestedUses);
         lockedUses = Set.copyOf(requestedUses);
+        hasOnlyLocalLocks = uses.isEmpty();
+        if (hasOnlyLocalLocks) {
+            return true;
+        }
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
         Stopwatch stopwatch = Stopwatch.createStarted();
         try (var turn = new TableLockTurn(catalogs.manager())) {
@@ -91,20 +98,33 @@ public final class TableLocks {
         }
     }
 
-    /** Throws error 1100 for a table that the session's LOCK TABLES has not named. */
+    /** Records the tables of a READ LOCAL, which takes no lock, for {@link #checkDefinitionUse}. */
+    public void recordSnapshotReads(List<TableUse> reads) {
+        lockedUses = Set.copyOf(reads);
+    }
+
+    /** Throws error 1100 if the session has locks, and its LOCK TABLES has not named the table of {@code use}. */
     public void checkTableIsLocked(TableUse use) {
-        if (rows.hasLocks() && !use.isCascade() && !isNamedTable(use.table())) {
+        if (hasLocks()) {
+            checkTableIsNamed(use);
+        }
+    }
+
+    /** Throws error 1100 or 1099 unless the latest LOCK TABLES permits {@code use}. */
+    public void checkDefinitionUse(TableUse use) {
+        checkTableIsNamed(use);
+        checkLockMode(use);
+    }
+
+    private void checkTableIsNamed(TableUse use) {
+        if (!use.isCascade() && !isNamedTable(use.table())) {
             throw new SqlException(ErrorCode.TABLE_NOT_LOCKED, use.table().name());
         }
     }
 
     /** Throws error 1099 for a direct, exclusive use of a table that the session has locked only for reading. */
-    public void checkLockMode(TableUse use) {
-        if (use.exclusive()
-                && !use.isCascade()
-                && rows.hasLocks()
-                && isNamedTable(use.table())
-                && !lockedUses.contains(use)) {
+    private void checkLockMode(TableUse use) {
+        if (use.exclusive() && !use.isCascade() && isNamedTable(use.table()) && !lockedUses.contains(use)) {
             throw new SqlException(
                     ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE, use.table().name());
         }
@@ -250,11 +270,12 @@ public final class TableLocks {
     }
 
     public boolean hasLocks() {
-        return rows.hasLocks();
+        return hasOnlyLocalLocks || rows.hasLocks();
     }
 
     /** Releases the locks of LOCK TABLES in the background. */
     public void abandonLocks() {
+        hasOnlyLocalLocks = false;
         rows.abandonLocks();
     }
 
@@ -269,7 +290,9 @@ public final class TableLocks {
      * exclusive use of a table that this session has locked only for reading.
      */
     public @Nullable TableLock findExcludingLock(Catalog catalog, TableUse use) {
-        checkLockMode(use);
+        if (hasLocks()) {
+            checkLockMode(use);
+        }
         if (use.exclusive() && globalRow.hasLocks()) {
             throw new SqlException(ErrorCode.CANT_UPDATE_WITH_READLOCK);
         }

@@ -101,9 +101,7 @@ public final class StatementPlanner {
             PlanningMemory memory) {
         SessionPlanningContext context =
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
-        if (syntax instanceof SchemaStatement schema) {
-            ParsePhaseChecks.checkStatement(schema);
-        }
+        ParsePhaseChecks.checkStatement(syntax);
         ExecutableStatement executable;
         try {
             executable = createExecutableOrDenyAccess(syntax, context, request);
