@@ -22,7 +22,7 @@ public final class CaseSelection implements Expression {
         this.conditions = conditions;
         this.results = results;
         convertedResults = results.stream()
-                .map(result -> Coercions.coerceFamily(result, type))
+                .map(result -> Coercions.coerceResult(result, type))
                 .toArray(Expression[]::new);
         nullable = Arrays.stream(convertedResults).anyMatch(Expression::nullable);
         variability = Variability.CONSTANT.combineWith(conditions).combineWith(results);

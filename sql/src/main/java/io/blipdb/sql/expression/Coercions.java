@@ -53,14 +53,8 @@ public final class Coercions {
         if (operand instanceof TemporalText temporal && target.isNumeric()) {
             return coerceTo(temporal.removeSeparators(), target);
         }
-        if (source.isBinaryLiteral()
-                && !REPLACES_INVALID_TEXT.isBound()
-                && target.family() == TypeFamily.STRING
-                && target.collation().findBinaryFormat() == null) {
-            CharacterSet characterSet = target.collation().getCharacterSet();
-            return CachedValue.cacheIfFixed(Derivation.of(target)
-                    .withNullable(operand.nullable())
-                    .apply(Operand.asBytes(operand), (bytes, _) -> characterSet.decodeStrictly(bytes)));
+        if (source.isBinaryLiteral() && requiresValidText(target)) {
+            return coerceResult(operand, target);
         }
         boolean canFail = target.isTemporal() && !source.isTemporal();
         Expression converted = Derivation.of(target)
@@ -71,6 +65,23 @@ public final class Coercions {
         return source.isString() && source.family() != target.family()
                 ? CachedValue.cacheIfFixed(converted)
                 : converted;
+    }
+
+    private static boolean requiresValidText(SqlType target) {
+        return !REPLACES_INVALID_TEXT.isBound()
+                && target.family() == TypeFamily.STRING
+                && target.collation().findBinaryFormat() == null;
+    }
+
+    /** Like {@link #coerceFamily} for an {@code operand} that a function returns. Bytes that are invalid text are error 3854. */
+    public static Expression coerceResult(Expression operand, SqlType target) {
+        if (operand.type().family() != TypeFamily.BINARY || !requiresValidText(target)) {
+            return coerceFamily(operand, target);
+        }
+        CharacterSet characterSet = target.collation().getCharacterSet();
+        return CachedValue.cacheIfFixed(Derivation.of(target)
+                .withNullable(operand.nullable())
+                .apply(Operand.asBytes(operand), (bytes, _) -> characterSet.decodeStrictly(bytes)));
     }
 
     /** Converts {@code operand} only if its values do not have the representation of {@code target} already. */

@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needsUnsignedRange whether the placeholder stands for a whole value that can exceed 2^63 - 1
  * @param characterSet that of the text beside the placeholder, or null if there is none
+ * @param textConversion null unless a string function or its reader combines the placeholder with a text column
  */
 public record DerivedType(
         SqlType type,
         Usage usage,
         boolean needsUnsignedRange,
-        @Nullable CharacterSet characterSet) {
+        @Nullable CharacterSet characterSet,
+        @Nullable TextConversion textConversion) {
     /** The type of a placeholder whose context implies none. */
     public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND, false, null);
+
+    public DerivedType(SqlType type, Usage usage, boolean needsUnsignedRange, @Nullable CharacterSet characterSet) {
+        this(type, usage, needsUnsignedRange, characterSet, null);
+    }
 
     /** Returns the type that PREPARE reports. Connector/J sends a negative number for an unsigned one as a large number. */
     public SqlType getReportedType() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.convert.Conversions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.expression.DerivedType.Usage;
@@ -43,6 +44,7 @@ public final class ParameterDerivation {
     private final Collation collation;
     private final BitSet dividendIndexes = new BitSet();
     private final Map<Integer, Predicate<SqlType>> textResultTypesByIndex = new HashMap<>();
+    private final Map<Integer, TextConversion> textConversionsByIndex = new HashMap<>();
 
     /** Operands are bound once more for their types, which would take exponential time if it were repeated. */
     private final Set<ExpressionNode> visitedNodes = Sets.newIdentityHashSet();
@@ -67,7 +69,8 @@ public final class ParameterDerivation {
                         getType(index),
                         getUsage(index),
                         types[index].needsUnsignedRange(),
-                        types[index].characterSet()))
+                        types[index].characterSet(),
+ textConversionsByIndex.get(index)))
                 .toList();
     }
 
@@ -145,6 +148,7 @@ public final class ParameterDerivation {
         if (!isEnabled() || !visitedNodes.add(node)) {
             return;
         }
+        textConversionsByIndex.putAll(TextConversion.findConversions(node, typeResolver));
         switch (node) {
             case ExpressionNode.Comparison comparison
             when comparison.operator() == ComparisonOperator.NULL_SAFE_EQUAL ->
@@ -206,7 +210,7 @@ public final class ParameterDerivation {
             default -> {}
         }
         switch (Ascii.toLowerCase(call.name())) {
-            case "upper", "ucase", "lower", "lcase", "concat" -> deriveText(arguments, false, typeResolver);
+            case "upper", "ucase", "lower", "lcase", "concat", "concat_ws" -> deriveText(arguments, false, typeResolver);
             case "field" -> {
                 if (arguments.stream().anyMatch(this::isUntyped)
                         && isFirstUnsigned(listKnownTypes(arguments, typeResolver))) {
@@ -218,8 +222,8 @@ public final class ParameterDerivation {
     }
 
     /**
-     * The placeholders among {@code operands} are text if all other operands are, or if there is only one operand.
-     * Unless {@code isComparison}, they have the character set of the connection.
+     * The placeholders among {@code operands} are text if all other operands are. Unless {@code isComparison}, they need
+     * no other operand, ignore numbers and times, and have the character set of the connection.
      */
     private void deriveText(
             List<ExpressionNode> operands, boolean isComparison, Function<ExpressionNode, SqlType> typeResolver) {
@@ -230,10 +234,10 @@ public final class ParameterDerivation {
             return;
         }
         List<SqlType> defaultTypes = List.of(SqlType.ofString(STRING_LENGTH, collation));
-        List<SqlType> knownTypes = operands.size() == 1 ? defaultTypes : listKnownTypes(operands, typeResolver);
-        if (knownTypes.stream().allMatch(type -> type.family() == TypeFamily.STRING)) {
+        List<SqlType> knownTypes = listKnownTypes(operands, typeResolver);
+        if (knownTypes.stream().allMatch(type -> isComparison ? type.family() == TypeFamily.STRING : !Conversions.isByteString(type))) {
             var context = new DerivedType(
-                    unifyTypes(knownTypes),
+                    unifyTypes(isComparison ? knownTypes : defaultTypes),
                     Usage.OPERAND,
                     false,
                     findFirstCharacterSet(isComparison ? knownTypes : defaultTypes));

@@ -34,6 +34,7 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
 
     @Override
     public Coercibility coercibility() {
-        return Coercibility.LITERAL.adjustTo(type);
+        // A string cannot hold malformed text, so the result of mixing that with a column is binary.
+        return type.equals(SqlType.MALFORMED_TEXT) ? Coercibility.IMPLICIT : Coercibility.LITERAL.adjustTo(type);
     }
 }

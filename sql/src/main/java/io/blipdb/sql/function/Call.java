@@ -133,8 +133,13 @@ public record Call(
         return Operand.asString(get(index), collation);
     }
 
+    /** Like {@link #asString} for an argument whose characters become part of the result. */
+    public Operand<String> asResultString(int index, Collation collation) {
+        return Operand.asString(Coercions.coerceResult(get(index), SqlType.LONGTEXT.withCollation(collation)), collation);
+    }
+
     public List<Operand<String>> asStringsFrom(int firstIndex, Collation collation) {
-        return convertFrom(firstIndex, index -> asString(index, collation));
+        return convertFrom(firstIndex, index -> asResultString(index, collation));
     }
 
     public Operand<LocalDateTime> asDateTime(int index) {

@@ -117,7 +117,7 @@ public final class ControlFlowFunctions {
     /** An invalid date, such as the 0 of {@code IFNULL(date, 0)}, competes as the zero date. */
     private static Operand<Object> asCandidate(Expression argument, SqlType type) {
         if (!type.hasDate()) {
-            return Operand.asValue(Coercions.coerceFamily(argument, type));
+            return Operand.asValue(Coercions.coerceResult(argument, type));
         }
         return Operand.asValue(argument)
                 .map((value, context) -> Objects.requireNonNullElse(

@@ -61,6 +61,9 @@ public record SqlType(
     public static final SqlType JSON_TEXT = ofText(LONG_LOB_BYTES, Collation.UTF8MB4_BIN);
     public static final SqlType LONGBLOB = ofText(LONG_LOB_BYTES, Collation.BINARY);
 
+    /** The bytes of a parameter that stands for text but is not valid in its character set. Only the scale marks it. */
+    public static final SqlType MALFORMED_TEXT = of(TypeKind.VARBINARY, 16_383, FLOATING_SCALE);
+
     public SqlType {
         members = List.copyOf(members);
     }

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.differential;
 
+import java.sql.SQLException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -142,5 +144,73 @@ class ParameterComparisonTest {
                 PREPARE comparison FROM "SELECT %s FROM customer";
                 SET @letter = _binary X'C3A9';
                 EXECUTE comparison USING @letter""".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CONCAT(name, ?) = CONCAT(name, name)", "name = UPPER(?)"})
+    void binaryArgumentOfAFunctionHasTheCharacterSetOfTheColumn(String condition) throws Exception {
+        servers.assertSameResult("mariadb", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE customer (name VARCHAR(9) CHARACTER SET latin1);
+                    INSERT INTO customer VALUES (x'E9')""");
+            try (var statement = session.connection().prepareStatement("SELECT " + condition + " FROM customer")) {
+                statement.setBytes(1, new byte[] {(byte) 0xC3, (byte) 0xA9});
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getString(1) : "no row";
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CONCAT(code, ?)", "code LIKE CONCAT('%', ?, '%')", "code = UPPER(?)"})
+    void unconvertibleArgumentOfAFunctionIsRefused(String expression) throws Exception {
+        servers.assertSameResult("mariadb", "useServerPrepStmts=true", connector -> {
+            var session = connector.openSession();
+            session.executeScript("""
+                    CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
+                    INSERT INTO seat VALUES ('a')""");
+            try (var statement = session.connection().prepareStatement("SELECT " + expression + " FROM seat")) {
+                statement.setString(1, "é");
+                return String.valueOf(statement.executeQuery().next());
+            } catch (SQLException error) {
+                return "error " + error.getErrorCode();
+            }
+        });
+    }
+
+    @Test
+    void concatenationOfStreamParametersIsText() throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            try (var statement = connector.openSession().connection().prepareStatement("SELECT CONCAT(?, ?)")) {
+                statement.setBinaryStream(1, new ByteArrayInputStream(new byte[] {'a'}));
+                statement.setBinaryStream(2, new ByteArrayInputStream(new byte[] {'b'}));
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getObject(1).getClass().getSimpleName() : "no row";
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COALESCE(?, note)", "CONCAT(note, ?)"})
+    void invalidBytesOfAParameterAreNotStoredAsText(String expression) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
+                INSERT INTO seat VALUES ('a');
+                SET @value = x'FF';
+                PREPARE query FROM 'UPDATE seat SET note = %s';
+                EXECUTE query USING @value""".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"content = IFNULL(?, note)", "content = CONCAT_WS(''-'', note, ?)", "note = IF(TRUE, ?, note)", "note = CONCAT(note, UNHEX(HEX(?)))"})
+    void invalidBytesBesideTextAreKeptOrRefused(String assignment) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (note TEXT, content BLOB);
+                INSERT INTO seat VALUES ('a', 'b');
+                SET @value = x'FF';
+                PREPARE query FROM 'UPDATE seat SET %s';
+                EXECUTE query USING @value;
+                SELECT HEX(CONCAT(note, content)) FROM seat""".formatted(assignment));
     }
 }

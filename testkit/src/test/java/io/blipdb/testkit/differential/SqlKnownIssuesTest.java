@@ -1,11 +1,9 @@
 package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -194,68 +192,6 @@ class SqlKnownIssuesTest {
                 SELECT ADDTIME(sold_at, %s) FROM sale""".formatted(operand));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"CONCAT(name, ?) = CONCAT(name, name)", "name = UPPER(?)"})
-    @ExpectedFailure(issue = "binary_parameter_ignores_column_character_set", message = "MySQL: 0, BlipDB: 1")
-    void binaryArgumentOfAFunctionHasTheCharacterSetOfTheColumn(String condition) throws Exception {
-        servers.assertSameResult("mariadb", "useServerPrepStmts=true", connector -> {
-            var session = connector.openSession();
-            session.executeScript("""
-                    CREATE TABLE customer (name VARCHAR(9) CHARACTER SET latin1);
-                    INSERT INTO customer VALUES (x'E9')""");
-            try (var statement = session.connection().prepareStatement("SELECT " + condition + " FROM customer")) {
-                statement.setBytes(1, new byte[] {(byte) 0xC3, (byte) 0xA9});
-                var rows = statement.executeQuery();
-                return rows.next() ? rows.getString(1) : "no row";
-            }
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"CONCAT(code, ?)", "code LIKE CONCAT('%', ?, '%')", "code = UPPER(?)"})
-    @ExpectedFailure(
-            issue = "unconvertible_function_parameter_is_accepted",
-            message = "MySQL: error (1267|3854), BlipDB: true")
-    void unconvertibleArgumentOfAFunctionIsRefused(String expression) throws Exception {
-        servers.assertSameResult("mariadb", "useServerPrepStmts=true", connector -> {
-            var session = connector.openSession();
-            session.executeScript("""
-                    CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
-                    INSERT INTO seat VALUES ('a')""");
-            try (var statement = session.connection().prepareStatement("SELECT " + expression + " FROM seat")) {
-                statement.setString(1, "é");
-                return String.valueOf(statement.executeQuery().next());
-            } catch (SQLException error) {
-                return "error " + error.getErrorCode();
-            }
-        });
-    }
-
-    @Test
-    @ExpectedFailure(issue = "concat_of_binary_parameters_is_binary", message = "MySQL: String, BlipDB: byte\\[]")
-    void concatenationOfStreamParametersIsText() throws Exception {
-        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
-            try (var statement = connector.openSession().connection().prepareStatement("SELECT CONCAT(?, ?)")) {
-                statement.setBinaryStream(1, new ByteArrayInputStream(new byte[] {'a'}));
-                statement.setBinaryStream(2, new ByteArrayInputStream(new byte[] {'b'}));
-                var rows = statement.executeQuery();
-                return rows.next() ? rows.getObject(1).getClass().getSimpleName() : "no row";
-            }
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"COALESCE(?, note)", "CONCAT(note, ?)"})
-    @ExpectedFailure(issue = "invalid_parameter_bytes_are_replaced", message = "MySQL: error 1366, BlipDB: 1 affected")
-    void invalidBytesOfAParameterAreNotStoredAsText(String expression) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
-                INSERT INTO seat VALUES ('a');
-                SET @value = x'FF';
-                PREPARE query FROM 'UPDATE seat SET note = %s';
-                EXECUTE query USING @value""".formatted(expression));
-    }
-
     @Test
     @ExpectedFailure(
             issue = "union_with_text_changes_number_format",
@@ -368,5 +304,15 @@ class SqlKnownIssuesTest {
                 INSERT INTO sale VALUES (1, 1.50, '10:00:00');
                 %s;
                 EXECUTE query USING @value""".formatted(preparation));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"code = 'é'", "CONCAT(code, 'é')"})
+    @ExpectedFailure(issue = "unconvertible_literal_is_accepted", message = "MySQL: error 1267, BlipDB: \\[")
+    void literalOutsideTheCharacterSetOfAColumnIsRefused(String expression) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
+                INSERT INTO seat VALUES ('a');
+                SELECT %s FROM seat""".formatted(expression));
     }
 }

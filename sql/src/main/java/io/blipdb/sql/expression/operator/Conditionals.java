@@ -26,7 +26,7 @@ public final class Conditionals {
     public static Expression createCoalesce(List<Expression> operands) {
         SqlType type = Coercions.unifyTypes(operands);
         List<Expression> alternatives = operands.stream()
-                .map(operand -> Coercions.coerceFamily(operand, type))
+                .map(operand -> Coercions.coerceResult(operand, type))
                 .toList();
         return Derivation.of(type)
                 .withNullable(alternatives.stream().allMatch(Expression::nullable))

@@ -48,7 +48,7 @@ final class ConcatenationAccumulator implements Accumulator {
             order = order.thenComparing(sortKeys.get(i).descending() ? keyOrder.reversed() : keyOrder);
         }
         Definition definition = new Definition(
-                Operand.ofAll(call.convertFrom(0, index -> call.asString(index, collation))),
+                Operand.ofAll(call.convertFrom(0, index -> call.asResultString(index, collation))),
                 sortKeys,
                 order,
                 separator,

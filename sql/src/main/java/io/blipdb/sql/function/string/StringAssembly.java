@@ -72,7 +72,7 @@ public final class StringAssembly {
                 .apply(
                         call.asString(0, collation),
                         call.asLong(1),
-                        call.asString(2, collation),
+                        call.asResultString(2, collation),
                         (text, length, filler, context) -> {
                             // Like MySQL, it allows for the longest encoding of each character.
                             long maxBytes = LongMath.saturatedMultiply(
@@ -100,7 +100,7 @@ public final class StringAssembly {
                 .apply(
                         call.asString(0, collation),
                         call.asString(1, collation),
-                        call.asString(2, collation),
+                        call.asResultString(2, collation),
                         (text, target, replacement, context) -> target.isEmpty()
                                 ? text
                                 : replaceAll(call, collation, text, target, replacement, context));
@@ -124,7 +124,7 @@ public final class StringAssembly {
                 .apply(
                         call.asString(0, collation),
                         range,
-                        call.asString(3, collation),
+                        call.asResultString(3, collation),
                         (text, positionAndLength, replacement, context) -> {
                             long position = positionAndLength.getFirst();
                             long length = positionAndLength.getLast();

@@ -231,10 +231,32 @@ public final class SetRelation implements Relation {
             RelationColumn target = columns.get(computations.size());
             SqlType type = target.description().type();
             boolean keepsDigits = type.family() == TypeFamily.STRING && streamsItems(operand);
-            computations.add(new Projection.Computation(
-                    target.slot(), convertValue(keepsDigits ? value : state.roundIfAggregate(value), type)));
+            boolean keepsFormat = type.isLargeObject() && isColumnCopy(operand, computations.size());
+            Expression source = keepsDigits ? value : state.roundIfAggregate(value);
+            if (type.isLargeObject() && isStreamedDouble(operand, computations.size())) {
+                source = Coercions.coerceTo(source, SqlType.DOUBLE);
+            }
+            computations.add(new Projection.Computation(target.slot(), convertValue(source, type, keepsFormat)));
         }
         return computations;
+    }
+
+    /** MySQL makes columns of the results of a set operation, and of a grouped MIN or MAX. */
+    private boolean isColumnCopy(Relation operand, int position) {
+        RelationColumn column = operand.getColumns().get(position);
+        return !(operand instanceof QueryBlock)
+                || column.description().origin() != null
+                || (hasGroupKeys(operand) && state.getExtremumOutputSlots().get(column.slot()));
+    }
+
+    /** Only a column, also of a temporary table, pads a DOUBLE to its scale. */
+    private static boolean isStreamedDouble(Relation operand, int position) {
+        ResultColumn column = operand.getColumns().get(position).description();
+        return column.type().kind() == TypeKind.DOUBLE && column.origin() == null && streamsItems(operand) && !hasGroupKeys(operand);
+    }
+
+    private static boolean hasGroupKeys(Relation operand) {
+        return operand instanceof QueryBlock block && block.grouping() != null && !block.grouping().keys().isEmpty();
     }
 
     /** Returns whether MySQL computes the items of {@code operand} without a temporary table, which would round them. */
@@ -246,20 +268,20 @@ public final class SetRelation implements Relation {
 
     /**
      * As in an assignment, the text of a number has all its computed digits that fit {@code type}, and a display format
-     * only in a TEXT or BLOB.
+     * only if {@code keepsFormat}.
      */
-    private static Expression convertValue(Expression value, SqlType type) {
+    private static Expression convertValue(Expression value, SqlType type, boolean keepsFormat) {
         if (type.kind() == TypeKind.BINARY) {
             return Casts.createCast(value, type, true);
         }
-        if (type.family() == TypeFamily.STRING && value.type().kind() == TypeKind.DECIMAL) {
+        SqlType source = type.isString() && !keepsFormat ? value.type().withoutDisplayFormat() : value.type();
+        if (type.family() == TypeFamily.STRING && source.kind() == TypeKind.DECIMAL && source.equals(source.withoutDisplayFormat())) {
             int maxLength = Ints.saturatedCast(type.length());
             return Derivation.of(type)
                     .apply(
                             Operand.asDecimal(value),
                             (number, _) -> Ascii.truncate(number.toPlainString(), maxLength, ""));
         }
-        SqlType source = type.isString() && !type.isLargeObject() ? value.type().withoutDisplayFormat() : value.type();
         return Coercions.coerceTo(Coercions.coerceTo(value, source), type);
     }
 

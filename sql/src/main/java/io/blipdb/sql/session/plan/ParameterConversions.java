@@ -1,5 +1,9 @@
 package io.blipdb.sql.session.plan;
 
+import org.jspecify.annotations.Nullable;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.TextConversion;
+import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.DeferredValue;
@@ -62,27 +66,58 @@ final class ParameterConversions {
         };
     }
 
-    /** Returns {@code bytes} as text if they are valid in the character set of {@code derived}, and else unchanged. */
+    /** Returns {@code bytes} as text if they are valid in the character set of {@code derived}, and else as bytes. */
     static Object convertBytes(byte[] bytes, DerivedType derived) {
-        CharacterSet characterSet = derived.characterSet();
+        TextConversion conversion = derived.textConversion();
+        CharacterSet characterSet =
+                conversion != null && conversion.isDecodedInTarget() ? conversion.target() : derived.characterSet();
         if (characterSet == null) {
             return bytes;
         }
         String text = characterSet.decode(bytes);
-        return Arrays.equals(bytes, characterSet.encode(text)) ? text : bytes;
+        if (Arrays.equals(bytes, characterSet.encode(text))) {
+            checkTextConversion(text, characterSet, conversion);
+            return text;
+        }
+        boolean isCompared = derived.usage() != DerivedType.Usage.OPERAND
+                || (conversion != null && conversion.operation() == TextConversion.Operation.COMPARISON);
+        return isCompared ? bytes : new DeferredValue(SqlType.MALFORMED_TEXT, _ -> bytes);
     }
 
-    /** Throws error 3988 if converting {@code text} from {@code source} to the character set of {@code derived} loses a character. A placeholder without a type has {@code connection}. */
+    /** Throws an error if converting {@code text} from {@code source} to a character set of {@code derived} loses a character. A placeholder without a type has {@code connection}. */
     static void checkConvertible(String text, CharacterSet source, DerivedType derived, CharacterSet connection) {
         CharacterSet target = derived.type().kind() == TypeKind.NULL ? connection : derived.characterSet();
-        if (target != null
-                && target != source
-                && !target.replaceUnsupported(text).equals(text)) {
+        if (target != null && losesCharacter(text, source, target)) {
             throw new SqlException(
                     ErrorCode.IMPOSSIBLE_STRING_CONVERSION,
                     source.getDefaultCollation().getName(),
                     target.getDefaultCollation().getName());
         }
+        checkTextConversion(text, source, derived.textConversion());
+    }
+
+    private static void checkTextConversion(String text, CharacterSet source, @Nullable TextConversion conversion) {
+        if (conversion == null || !losesCharacter(text, source, conversion.target())) {
+            return;
+        }
+        CharacterSet target = conversion.target();
+        if (conversion.operation() != TextConversion.Operation.CONCATENATION) {
+            throw new SqlException(
+                    ErrorCode.CANNOT_CONVERT_STRING, Ascii.truncate(text, 64, "..."), source.getName(), target.getName());
+        }
+        if (!target.isUnicode()) {
+            throw new SqlException(
+                    ErrorCode.CANT_AGGREGATE_2COLLATIONS,
+                    target.getDefaultCollation().getName(),
+                    Coercibility.IMPLICIT,
+                    source.getDefaultCollation().getName(),
+                    Coercibility.LITERAL,
+                    "concat");
+        }
+    }
+
+    private static boolean losesCharacter(String text, CharacterSet source, CharacterSet target) {
+        return target != source && !target.replaceUnsupported(text).equals(text);
     }
 
     private static Object convertOperand(String text, DerivedType derived) {
