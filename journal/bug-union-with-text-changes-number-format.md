@@ -1,4 +1,4 @@
-# A UNION with a TEXT formats some numbers unlike MySQL (open)
+# A UNION with a TEXT formats some numbers unlike MySQL
 
 **Found by** an independent test of [the fix of display formats](bug-union-with-large-object-drops-display-format.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** `SetRelation.convertValue` converts a DECIMAL before it considers the display format, and keeps that format for computed values of other types. MySQL keeps it only for columns.
 
-**Open.** No fix was tried. The DECIMAL case came with [the fix of quotients](bug-union-rounds-quotient-text.md), which stays because its bug needed no `ZEROFILL`.
+The DECIMAL case came with [the fix of quotients](bug-union-rounds-quotient-text.md).
 
-**Test.** Two expected failures in `SqlKnownIssuesTest`.
+**Fix.** Only a column keeps its display format, whatever its type. [What remains](bug-bit-or-zerofill-copy-stores-other-text.md) is shared with `INSERT ... SELECT`.
+
+**Tests.** `onlyAColumnKeepsItsDisplayFormatInAUnionWithALargeObject`, `zerofillDecimalInAUnionWithTextKeepsItsZeros` and `computedBitInAUnionWithTextGivesItsDigits` in `QueryComparisonTest`.
+
+Cost: none known.

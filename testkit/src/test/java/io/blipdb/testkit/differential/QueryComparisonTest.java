@@ -456,4 +456,30 @@ class QueryComparisonTest {
                 INSERT INTO report SELECT ANY_VALUE(code) FROM seat;
                 SELECT note FROM report""".formatted(type));
     }
+
+    @Test
+    void zerofillDecimalInAUnionWithTextKeepsItsZeros() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (price DECIMAL(5, 2) ZEROFILL, note TEXT);
+                INSERT INTO seat VALUES (1.5, 'x');
+                SELECT price FROM seat UNION ALL SELECT note FROM seat""");
+    }
+
+    @Test
+    void computedBitInAUnionWithTextGivesItsDigits() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code BIT(8), note TEXT);
+                INSERT INTO seat VALUES (65, 'x');
+                SELECT CONVERT(label USING utf8mb4)
+                FROM (SELECT COALESCE(code) AS label FROM seat UNION ALL SELECT note FROM seat) d""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"price", "(SELECT price FROM sale)", "weight", "COALESCE(weight)", "DISTINCT COALESCE(weight)"})
+    void onlyAColumnKeepsItsDisplayFormatInAUnionWithALargeObject(String item) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (price DECIMAL(6, 2) ZEROFILL, weight DOUBLE(7, 2) ZEROFILL, note TEXT);
+                INSERT INTO sale VALUES (1.5, 2.5, 'x');
+                SELECT %s FROM sale UNION ALL SELECT note FROM sale""".formatted(item));
+    }
 }

@@ -77,27 +77,6 @@ class SqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            issue = "union_with_text_changes_number_format",
-            message = "MySQL: \\[001.50, x], BlipDB: \\[1.50, x]")
-    void zerofillDecimalInAUnionWithTextKeepsItsZeros() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (price DECIMAL(5, 2) ZEROFILL, note TEXT);
-                INSERT INTO seat VALUES (1.5, 'x');
-                SELECT price FROM seat UNION ALL SELECT note FROM seat""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "union_with_text_changes_number_format", message = "MySQL: \\[65, x], BlipDB: \\[A, x]")
-    void computedBitInAUnionWithTextGivesItsDigits() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (code BIT(8), note TEXT);
-                INSERT INTO seat VALUES (65, 'x');
-                SELECT CONVERT(label USING utf8mb4)
-                FROM (SELECT COALESCE(code) AS label FROM seat UNION ALL SELECT note FROM seat) d""");
-    }
-
-    @Test
     @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0, x], BlipDB: \\[0.0+, x]")
     void computedZeroInAUnionWithTextHasNoFraction() throws Exception {
         servers.assertSameResult(
@@ -190,17 +169,6 @@ class SqlKnownIssuesTest {
                 CREATE TABLE sale (sold_at DATETIME);
                 INSERT INTO sale VALUES ('2024-01-01 10:00:00');
                 SELECT ADDTIME(sold_at, %s) FROM sale""".formatted(operand));
-    }
-
-    @Test
-    @ExpectedFailure(
-            issue = "union_with_text_changes_number_format",
-            message = "MySQL: \\[0001.50, x], BlipDB: \\[1.50, x]")
-    void decimalInAUnionWithALargeObjectKeepsItsZerofill() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (price DECIMAL(6, 2) ZEROFILL, note TEXT);
-                INSERT INTO sale VALUES (1.5, 'x');
-                SELECT price FROM sale UNION ALL SELECT note FROM sale""");
     }
 
     @ParameterizedTest
