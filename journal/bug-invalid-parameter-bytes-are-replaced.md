@@ -10,6 +10,6 @@
 Any other bytes that a function returns as text, as in `CONCAT(note, UNHEX('FF'))`, are validated by `Coercions.coerceResult`. The expressions of tables keep their results.
 Validating every `_binary` literal was tried and undone: MySQL accepts an invalid one in an index lookup or `IS_UUID`.
 
-**Tests.** `invalidBytesOfAParameterAreNotStoredAsText` and `invalidBytesBesideTextAreKeptOrRefused` in `ParameterComparisonTest`.
+**Tests.** `invalidBytesOfAParameterAreNotStoredAsText` and `invalidBytesBesideTextAreStoredInABlob` in `ParameterComparisonTest`.
 
 Cost: `REPLACE(note, 'a', ?)` and `IF(c, UNHEX('FF'), note)` give 3854 for invalid bytes, which MySQL returns.

@@ -1,6 +1,5 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.type.convert.Conversions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.expression.DerivedType.Usage;
@@ -17,6 +16,7 @@ import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -70,7 +70,7 @@ public final class ParameterDerivation {
                         getUsage(index),
                         types[index].needsUnsignedRange(),
                         types[index].characterSet(),
- textConversionsByIndex.get(index)))
+                        textConversionsByIndex.get(index)))
                 .toList();
     }
 
@@ -210,7 +210,8 @@ public final class ParameterDerivation {
             default -> {}
         }
         switch (Ascii.toLowerCase(call.name())) {
-            case "upper", "ucase", "lower", "lcase", "concat", "concat_ws" -> deriveText(arguments, false, typeResolver);
+            case "upper", "ucase", "lower", "lcase", "concat", "concat_ws" ->
+                deriveText(arguments, false, typeResolver);
             case "field" -> {
                 if (arguments.stream().anyMatch(this::isUntyped)
                         && isFirstUnsigned(listKnownTypes(arguments, typeResolver))) {
@@ -235,7 +236,9 @@ public final class ParameterDerivation {
         }
         List<SqlType> defaultTypes = List.of(SqlType.ofString(STRING_LENGTH, collation));
         List<SqlType> knownTypes = listKnownTypes(operands, typeResolver);
-        if (knownTypes.stream().allMatch(type -> isComparison ? type.family() == TypeFamily.STRING : !Conversions.isByteString(type))) {
+        if (knownTypes.stream()
+                .allMatch(
+                        type -> isComparison ? type.family() == TypeFamily.STRING : !Conversions.isByteString(type))) {
             var context = new DerivedType(
                     unifyTypes(isComparison ? knownTypes : defaultTypes),
                     Usage.OPERAND,

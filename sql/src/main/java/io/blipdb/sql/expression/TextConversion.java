@@ -1,8 +1,8 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.parser.tree.ExpressionNodes;
-import io.blipdb.sql.parser.tree.ExpressionNode;
 import com.google.common.base.Ascii;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import java.util.HashMap;
@@ -70,7 +70,8 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
             Function<ExpressionNode, SqlType> typeResolver) {
         List<TextSource> placeholders = operands.stream()
                 .flatMap(operand -> streamSources(operand, false))
-                .filter(source -> source.node() instanceof ExpressionNode.Parameter parameter && parameter.isPlaceholder())
+                .filter(source ->
+                        source.node() instanceof ExpressionNode.Parameter parameter && parameter.isPlaceholder())
                 .toList();
         List<ExpressionNode> columns = decisiveOperands
                 .flatMap(operand -> streamSources(operand, false))
@@ -104,7 +105,9 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
         String name = getFunctionName(node);
         boolean isConcatenation = CONCATENATION_NAMES.contains(name);
         return node instanceof ExpressionNode.FunctionCall call
-                        && (isConcatenation || (MAPPING_NAMES.contains(name) && call.arguments().size() == 1))
+                        && (isConcatenation
+                                || (MAPPING_NAMES.contains(name)
+                                        && call.arguments().size() == 1))
                 ? call.arguments().stream()
                         .flatMap(argument -> streamSources(argument, isConcatenated || isConcatenation))
                 : Stream.of(new TextSource(node, isConcatenated));

@@ -135,7 +135,8 @@ public record Call(
 
     /** Like {@link #asString} for an argument whose characters become part of the result. */
     public Operand<String> asResultString(int index, Collation collation) {
-        return Operand.asString(Coercions.coerceResult(get(index), SqlType.LONGTEXT.withCollation(collation)), collation);
+        return Operand.asString(
+                Coercions.coerceResult(get(index), SqlType.LONGTEXT.withCollation(collation)), collation);
     }
 
     public List<Operand<String>> asStringsFrom(int firstIndex, Collation collation) {

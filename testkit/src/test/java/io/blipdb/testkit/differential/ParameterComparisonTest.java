@@ -1,10 +1,10 @@
 package io.blipdb.testkit.differential;
 
-import java.sql.SQLException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -192,7 +192,7 @@ class ParameterComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"COALESCE(?, note)", "CONCAT(note, ?)"})
+    @ValueSource(strings = {"COALESCE(?, note)", "CONCAT(note, ?)", "IF(TRUE, ?, note)", "CONCAT(note, UNHEX(HEX(?)))"})
     void invalidBytesOfAParameterAreNotStoredAsText(String expression) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
@@ -203,8 +203,8 @@ class ParameterComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"content = IFNULL(?, note)", "content = CONCAT_WS(''-'', note, ?)", "note = IF(TRUE, ?, note)", "note = CONCAT(note, UNHEX(HEX(?)))"})
-    void invalidBytesBesideTextAreKeptOrRefused(String assignment) throws Exception {
+    @ValueSource(strings = {"content = IFNULL(?, note)", "content = CONCAT_WS(''-'', note, ?)"})
+    void invalidBytesBesideTextAreStoredInABlob(String assignment) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE seat (note TEXT, content BLOB);
                 INSERT INTO seat VALUES ('a', 'b');

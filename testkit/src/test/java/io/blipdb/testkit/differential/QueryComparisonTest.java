@@ -475,7 +475,8 @@ class QueryComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"price", "(SELECT price FROM sale)", "weight", "COALESCE(weight)", "DISTINCT COALESCE(weight)"})
+    @ValueSource(
+            strings = {"price", "(SELECT price FROM sale)", "weight", "COALESCE(weight)", "DISTINCT COALESCE(weight)"})
     void onlyAColumnKeepsItsDisplayFormatInAUnionWithALargeObject(String item) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE sale (price DECIMAL(6, 2) ZEROFILL, weight DOUBLE(7, 2) ZEROFILL, note TEXT);

@@ -275,7 +275,7 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"code = 'é'", "CONCAT(code, 'é')"})
+    @ValueSource(strings = {"COALESCE(code, 'é')", "CONCAT(code, 'é')"})
     @ExpectedFailure(issue = "unconvertible_literal_is_accepted", message = "MySQL: error 1267, BlipDB: \\[")
     void literalOutsideTheCharacterSetOfAColumnIsRefused(String expression) throws Exception {
         servers.assertSameResult("""

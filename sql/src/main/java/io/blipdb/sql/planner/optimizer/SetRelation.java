@@ -252,11 +252,16 @@ public final class SetRelation implements Relation {
     /** Only a column, also of a temporary table, pads a DOUBLE to its scale. */
     private static boolean isStreamedDouble(Relation operand, int position) {
         ResultColumn column = operand.getColumns().get(position).description();
-        return column.type().kind() == TypeKind.DOUBLE && column.origin() == null && streamsItems(operand) && !hasGroupKeys(operand);
+        return column.type().kind() == TypeKind.DOUBLE
+                && column.origin() == null
+                && streamsItems(operand)
+                && !hasGroupKeys(operand);
     }
 
     private static boolean hasGroupKeys(Relation operand) {
-        return operand instanceof QueryBlock block && block.grouping() != null && !block.grouping().keys().isEmpty();
+        return operand instanceof QueryBlock block
+                && block.grouping() != null
+                && !block.grouping().keys().isEmpty();
     }
 
     /** Returns whether MySQL computes the items of {@code operand} without a temporary table, which would round them. */
@@ -275,7 +280,9 @@ public final class SetRelation implements Relation {
             return Casts.createCast(value, type, true);
         }
         SqlType source = type.isString() && !keepsFormat ? value.type().withoutDisplayFormat() : value.type();
-        if (type.family() == TypeFamily.STRING && source.kind() == TypeKind.DECIMAL && source.equals(source.withoutDisplayFormat())) {
+        if (type.family() == TypeFamily.STRING
+                && source.kind() == TypeKind.DECIMAL
+                && source.equals(source.withoutDisplayFormat())) {
             int maxLength = Ints.saturatedCast(type.length());
             return Derivation.of(type)
                     .apply(

@@ -150,8 +150,11 @@ final class DuplicateUpdateScope implements Scope {
                             position, plan.getResultColumns().get(position).type()));
         }
         // Only a column keeps its display format. MySQL makes columns of grouped aggregates and of set operations.
-        boolean isStreamed =
-                query.body() instanceof Select select && (select.groupBy().isEmpty() || select.items().stream().noneMatch(item -> item instanceof SelectItem.SingleColumn single && single.expression() instanceof ExpressionNode.AggregateCall));
+        boolean isStreamed = query.body() instanceof Select select
+                && (select.groupBy().isEmpty()
+                        || select.items().stream()
+                                .noneMatch(item -> item instanceof SelectItem.SingleColumn single
+                                        && single.expression() instanceof ExpressionNode.AggregateCall));
         source = new QuerySource(
                 plan,
                 listedColumns,

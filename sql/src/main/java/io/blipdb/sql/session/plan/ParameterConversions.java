@@ -1,14 +1,13 @@
 package io.blipdb.sql.session.plan;
 
-import org.jspecify.annotations.Nullable;
-import io.blipdb.sql.expression.Coercibility;
-import io.blipdb.sql.expression.TextConversion;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.DeferredValue;
 import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.expression.DerivedType.Usage;
+import io.blipdb.sql.expression.TextConversion;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Converts parameters to their derived types. As in MySQL, a string is converted, and a number stays a number unless it stands for a date or time. */
 final class ParameterConversions {
@@ -103,7 +103,10 @@ final class ParameterConversions {
         CharacterSet target = conversion.target();
         if (conversion.operation() != TextConversion.Operation.CONCATENATION) {
             throw new SqlException(
-                    ErrorCode.CANNOT_CONVERT_STRING, Ascii.truncate(text, 64, "..."), source.getName(), target.getName());
+                    ErrorCode.CANNOT_CONVERT_STRING,
+                    Ascii.truncate(text, 64, "..."),
+                    source.getName(),
+                    target.getName());
         }
         if (!target.isUnicode()) {
             throw new SqlException(
