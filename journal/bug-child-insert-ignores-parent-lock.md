@@ -8,9 +8,14 @@
 
 **Fix.** From cluster version 4, a statement waits once for the exclusive locks on its new parents, and executes again.
 
-**Remains.** It keeps no lock, so a lock that its node learns of after the check does not exclude it. A shared lock would [exclude the parent's increments](bug-write-omits-parent-and-index-locks.md).
-Rejecting the child's commit would deadlock it with a `DELETE` of the parent, which waits for it. Neither was built. It needs a lock mode that only `FOR UPDATE` and `DELETE` wait for.
+**Second fix.** That kept no lock, so a later `FOR UPDATE` passed an uncommitted child. The lock table now has two more [modes](../docs/locks.md#explicit-and-implicit-locks): the child's reference lock
+conflicts only with the parent lock of `FOR UPDATE` and `DELETE`. A waiter holds no part of a parent lock, so the child's writer can still update the parent.
+Certification rejects a child whose parent has such a lock, which covers autocommit statements.
 
-**Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent`. `LockKnownIssuesTest` shows the rest.
+**Remains.** A transaction that has updated the parent first. An `UPDATE` that waited for children would [deadlock two sales](bug-write-omits-parent-and-index-locks.md) that each insert a booking and then
+decrement its event. A wait at the later `FOR UPDATE` would deadlock with one such sale, which InnoDB does not.
 
-**Cost.** As in MySQL, the insert also waits for an open `UPDATE` of its parent, unless that is a guarded delta. Speed was not measured.
+**Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent` and `ParentLockTest`, whose expected failure shows the rest.
+
+**Cost.** As in MySQL, the insert waits for an open `UPDATE` of its parent, unless that is a guarded delta, and two transactions that insert a child and then lock its parent deadlock.
+A request has one more lock for each parent, but there is no further round.

@@ -1,4 +1,4 @@
-# The wait for a locked parent fails where InnoDB does not (open)
+# The wait for a locked parent fails where InnoDB does not
 
 **Found by** an independent test of [the fix for parent locks](bug-child-insert-ignores-parent-lock.md), which caused it.
 
@@ -7,6 +7,8 @@ An insert whose parent is missing also waits for a lock on that absent key, wher
 
 **Cause.** The first insert keeps no lock on parent 1, behind which InnoDB stops the reader. A lock on an absent key looks like one on a row.
 
-**Open.** No repair was tried. The fix stays, since without it a cascade deletes confirmed rows.
+**Fix.** The insert keeps a [reference lock](bug-child-insert-ignores-parent-lock.md) on its parent. For a missing parent it waits only for an insert lock.
 
-**Test.** Two expected failures in `WriteSourceTest`.
+**Test.** `childOfASecondParentPassesTheReaderOfTheFirst` and `missingParentFailsDespiteAGapLock` of `WriteSourceTest` failed before.
+
+**Cost.** That of the reference lock.

@@ -8,6 +8,6 @@
 | Two transactions that begin with `INSERT IGNORE` of existing rows in opposite orders get 1213. | A duplicate is locked exclusively if it is [the first lock](bug-later-statements-get-needless-1213.md). |
 | A transaction inserts a child, and gets 1213 for an update of the parent if a `DELETE` of the parent waits. | The insert has [no lock on the parent](bug-write-omits-parent-and-index-locks.md), so the `DELETE` holds that while it waits for the child. |
 
-**Open.** The upserts are [fixed](bug-later-queue-read-deadlocks.md). The linked entries say which more common transactions InnoDB's locks would deadlock in the other two cases.
+**Open.** The upserts are [fixed](bug-later-queue-read-deadlocks.md). [So is](bug-child-insert-ignores-parent-lock.md) the third case. The entry of the second says which more common transactions InnoDB's locks would deadlock.
 
-**Test.** `UpsertLockTest`, and two expected failures in `LockConflictKnownIssuesTest`.
+**Test.** `UpsertLockTest`, `ParentLockTest`, and an expected failure in `LockConflictKnownIssuesTest`.

@@ -143,6 +143,12 @@ public interface Transaction extends AutoCloseable {
      */
     void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds);
 
+    /**
+     * With true, the EXCLUSIVE reads of a statement in a transaction of several also exclude the REFERENCED reads of other
+     * transactions, except on rows that an earlier statement has written. The default is false.
+     */
+    void setExcludesReferences(boolean excludesReferences);
+
     /** Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. */
     void lockKeyspace(int keyspaceId, LockMode mode);
 

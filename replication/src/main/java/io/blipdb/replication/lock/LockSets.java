@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
@@ -34,17 +33,14 @@ public final class LockSets {
      * the limits of a request there is one range for each keyspace, which is all of it if the bounds are too long.
      */
     public static List<Access> coverAccesses(Collection<Access> accesses) {
-        List<Access> sorted = new ArrayList<>(accesses);
-        sorted.sort(WIDEST_FIRST);
         List<Access> locks = new ArrayList<>();
-        for (Access access : sorted) {
+        for (Access access : sortLocks(accesses)) {
             if (access.kind() != AccessKind.UNCERTIFIED_WRITE
                     && (locks.isEmpty() || !covers(locks.getLast(), access))) {
                 locks.add(
                         InsertLocks.isInsertLock(access)
                                 ? access
-                                : new Access(
-                                        RowLockMode.of(access).getKind(), access.key(), access.end(), ColumnMask.ALL));
+                                : RowLockMode.of(access).createLock(access.key(), access.end()));
             }
         }
         if (fitsRequest(locks)) {
@@ -52,6 +48,12 @@ public final class LockSets {
         }
         List<Access> ranges = coverByRanges(locks);
         return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
+    }
+
+    static List<Access> sortLocks(Collection<Access> locks) {
+        List<Access> sorted = new ArrayList<>(locks);
+        sorted.sort(WIDEST_FIRST);
+        return sorted;
     }
 
     /** Returns as many of the first {@code locks} as fit in a request, and fails if the first alone does not. */
@@ -88,11 +90,8 @@ public final class LockSets {
         return coverByRanges(locks).stream()
                 .map(range -> {
                     int keyspaceId = Keys.getKeyspaceId(range.key());
-                    return new Access(
-                            range.kind(),
-                            Keys.getKeyspaceStart(keyspaceId),
-                            Keys.getKeyspaceEnd(keyspaceId),
-                            ColumnMask.ALL);
+                    return RowLockMode.of(range)
+                            .createLock(Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId));
                 })
                 .toList();
     }
@@ -114,12 +113,15 @@ public final class LockSets {
     private static List<Access> coverByRanges(List<Access> locks) {
         Map<Integer, Access> ranges = new LinkedHashMap<>();
         for (Access lock : locks) {
-            ranges.merge(
-                    Keys.getKeyspaceId(lock.key()),
-                    lock,
-                    (first, second) -> first.extendTo(
-                            second, first.kind() == second.kind() ? first.kind() : AccessKind.EXCLUSIVE));
+            ranges.merge(Keys.getKeyspaceId(lock.key()), lock, LockSets::coverPair);
         }
         return List.copyOf(ranges.values());
+    }
+
+    private static Access coverPair(Access first, Access second) {
+        Access range = first.extendTo(second, first.kind() == second.kind() ? first.kind() : AccessKind.EXCLUSIVE);
+        return ReferenceLocks.isParentLock(first) || ReferenceLocks.isParentLock(second)
+                ? ReferenceLocks.createParentLock(range)
+                : range;
     }
 }

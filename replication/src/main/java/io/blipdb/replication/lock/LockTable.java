@@ -303,7 +303,8 @@ final class LockTable {
         List<Access> locks = omitsInserts ? omitLocks(requestedLocks, InsertLocks::isInsertLock) : requestedLocks;
         return hasCapacity(holder, locks)
                 ? locks
-                : LockSets.coverKeyspaces(omitLocks(locks, InsertLocks::isWaitOnlyLock));
+                : LockSets.coverKeyspaces(omitLocks(
+                        locks, lock -> InsertLocks.isWaitOnlyLock(lock) || ReferenceLocks.isReferenceLock(lock)));
     }
 
     private static List<Access> omitLocks(List<Access> locks, Predicate<Access> isOmitted) {

@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.Writeset;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,6 +137,11 @@ final class SharedLockTable {
     /** Returns whether a commit of {@code access} would fail the holder of a lock. */
     private boolean isLocked(long transactionId, Access access) {
         LockQueues queues = table.getQueues();
+        if (access.kind() == AccessKind.REFERENCE) {
+            return access.end() == null
+                    && queues.mayHaveLockInKeyspace(access)
+                    && table.hasConflict(transactionId, ReferenceLocks.createReferenceLock(access.key()), false);
+        }
         if (!access.kind().needsLock() || !queues.mayHaveLockInKeyspace(access) || !queues.mayHaveLock(access)) {
             return false;
         }

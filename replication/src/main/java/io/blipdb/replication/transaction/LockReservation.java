@@ -33,7 +33,7 @@ final class LockReservation implements RowReservation {
 
     @Override
     public boolean offerKey(byte[] key) {
-        Access access = Access.ofKey(kind, key, ColumnMask.ALL);
+        Access access = locks.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
         switch (locks.getAvailability(access)) {
             case HELD -> missingCount--;
             case UNAVAILABLE -> {}

@@ -25,6 +25,7 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.ReferenceLocks;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -344,6 +345,11 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public void setExcludesReferences(boolean excludesReferences) {
+        settings.setExcludesReferences(excludesReferences);
+    }
+
+    @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
         var range = new Access(
                 ReadKinds.getLockingKind(mode),
@@ -580,7 +586,7 @@ public final class ReplicatedTransaction implements Transaction {
             List<Access> accesses =
                     new ArrayList<>(commit == null ? getData().getTable().getAccesses() : commit.getAccesses());
             accesses.remove(CATALOG_READ);
-            retry.plannedLocks = LockSets.coverAccesses(accesses);
+            retry.plannedLocks = planLocks(accesses);
         }
         commit = null;
         settings.getLockOwner().setCommitting(false);
@@ -589,6 +595,22 @@ public final class ReplicatedTransaction implements Transaction {
             discardState();
         }
         return retry;
+    }
+
+    private List<Access> planLocks(List<Access> accesses) {
+        boolean hasReferenceLocks = services.appliedState().getClusterVersion() >= VersionRange.VERSION_4;
+        List<Access> references = new ArrayList<>();
+        List<Access> otherAccesses = new ArrayList<>();
+        for (Access access : accesses) {
+            if (hasReferenceLocks && access.kind() == AccessKind.REFERENCE && access.end() == null) {
+                references.add(ReferenceLocks.createReferenceLock(access.key()));
+            } else {
+                otherAccesses.add(access);
+            }
+        }
+        List<Access> otherLocks = LockSets.coverAccesses(otherAccesses);
+        List<Access> locks = ReferenceLocks.addReferences(otherLocks, references);
+        return locks.size() == otherLocks.size() + references.size() ? locks : LockSets.coverAccesses(accesses);
     }
 
     @Override

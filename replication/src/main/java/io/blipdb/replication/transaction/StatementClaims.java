@@ -44,8 +44,11 @@ final class StatementClaims {
     /** The catalog records that define the keys of the other claims. Alone they need no confirmation. */
     final List<Access> definitionReads = new ArrayList<>();
 
-    /** The wait-only locks of the foreign key parents to which no earlier statement has referred. */
+    /** The reference locks of the foreign key parents to which no earlier statement has referred. */
     final List<Access> parentKeys = new ArrayList<>();
+
+    /** Like {@link #parentKeys}, for parents that do not exist. They only wait for an uncommitted insert. */
+    final List<Access> absentParentKeys = new ArrayList<>();
 
     /** Whether the statement's certified plain reads count as {@link #currentReads}. */
     boolean hasCurrentPlainReads;
@@ -171,6 +174,7 @@ final class StatementClaims {
         }
         definitionReads.clear();
         parentKeys.clear();
+        absentParentKeys.clear();
         hasCurrentPlainReads = false;
         rowCount = 0;
         skipsLockedRows = false;

@@ -17,6 +17,7 @@ import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,12 @@ final class TransactionData implements TransactionLocks.Statement {
     byte @Nullable [] readKey(byte[] key, long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy) {
         TableEntry entry = getTable().getEntry(key);
         if (kind == null || kind.isColumnRead()) {
-            if (kind != null) {
-                recordRead(entry, kind, columnMask);
+            boolean isNewAccess = kind != null && recordRead(entry, kind, columnMask);
+            byte[] value = readValue(entry, columnMask);
+            if (isNewAccess && kind == AccessKind.REFERENCE) {
+                locks.claimParent(key, value != null);
             }
-            return readValue(entry, columnMask);
+            return value;
         }
         if (!lockEntry(entry, kind, policy)) {
             return null;
@@ -282,6 +285,17 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
+    public boolean hasEarlierWrite(Access access) {
+        if (statementStartWriteCount == 0) {
+            return false;
+        }
+        byte[] end = access.end();
+        Collection<byte[]> keys =
+                end == null ? List.of(access.key()) : getTable().sortKeys().subSet(access.key(), end);
+        return keys.stream().anyMatch(key -> getTable().findWrite(key, statementStartWriteCount) != null);
+    }
+
+    @Override
     public CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(
             CompletableFuture<@Nullable Void> confirmation, boolean isRestartable) {
         DeletionWait wait = deletionWait;
@@ -325,14 +339,19 @@ final class TransactionData implements TransactionLocks.Statement {
         }
         Access access = getTable().addAccess(entry, kind, columnMask);
         if (needsClaim) {
-            locks.getClaims().addRead(entry, access);
+            locks.getClaims().addRead(entry, locks.chooseReadLock(access));
         }
         return true;
     }
 
-    private void recordRead(TableEntry entry, AccessKind kind, long columnMask) {
+    /** Returns false if an earlier access covers the read. */
+    @CanIgnoreReturnValue
+    private boolean recordRead(TableEntry entry, AccessKind kind, long columnMask) {
+        int accessCount = getTable().getAccesses().size();
         addRead(entry, kind, columnMask);
+        boolean isNewAccess = getTable().getAccesses().size() != accessCount;
         reserveReadMemory();
+        return isNewAccess;
     }
 
     /** Compaction may take {@code entry} out of the table, but only if it has no write. */
@@ -341,9 +360,6 @@ final class TransactionData implements TransactionLocks.Statement {
         getTable().addAccess(entry, kind, columnMask | ColumnMask.EXISTENCE);
         if (kind == AccessKind.REFERENCE) {
             locks.claimCurrentRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
-            if (entry.end == null && getTable().getAccesses().size() > accessCount) {
-                locks.claimParent(entry.key);
-            }
         }
         if (getTable().getAccesses().size() > accessCount && ReadCompactor.isPlainRead(kind, entry.key)) {
             readCompactor.recordRead(getTable());

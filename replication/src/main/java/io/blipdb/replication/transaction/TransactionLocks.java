@@ -21,6 +21,7 @@ import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.ReferenceLocks;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,9 @@ final class TransactionLocks {
 
         /** Unlike {@link #hasWrites}, this ignores the earlier statements. */
         boolean hasOwnWrites();
+
+        /** Returns whether an earlier statement has written a key of {@code access}. */
+        boolean hasEarlierWrite(Access access);
 
         /** Adds the wait for the disk space of the statement's deletions to {@code confirmation}. */
         CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(
@@ -105,6 +110,9 @@ final class TransactionLocks {
      * them while it waits, it would lock out of key order. Empty before cluster version 4.
      */
     private List<Access> provisionalLocks = List.of();
+
+    /** The lock that {@link #acquireUpdateLock} has requested. */
+    private @Nullable Access updateLock;
 
     private int staleExecutionCount;
     private int insertWaitCount;
@@ -160,7 +168,8 @@ final class TransactionLocks {
 
     /** Claims the lock of a locking read, and returns false if SKIP_LOCKED skips it. */
     @CanIgnoreReturnValue
-    boolean claimRead(Access access, LockWaitPolicy policy) {
+    boolean claimRead(Access read, LockWaitPolicy policy) {
+        Access access = chooseReadLock(read);
         boolean isClaimed = switch (policy) {
             case WAIT -> true;
             case SKIP_LOCKED -> tryLockKey(access);
@@ -170,6 +179,21 @@ final class TransactionLocks {
             claims.addRead(access);
         }
         return isClaimed || policy == LockWaitPolicy.NOWAIT;
+    }
+
+    /**
+     * Returns the lock of the locking {@code read}. A written row gets no parent lock: that would deadlock with the writers of
+     * its children, which may be waiting to update it. A replay holds its parent locks already.
+     */
+    Access chooseReadLock(Access read) {
+        return read.kind() == AccessKind.EXCLUSIVE
+                        && settings.excludesReferences()
+                        && excludesReaders()
+                        && hasInsertLocks()
+                        && !settings.ignoresOpenInserts()
+                        && !statement.hasEarlierWrite(read)
+                ? ReferenceLocks.createParentLock(read)
+                : read;
     }
 
     /** The snapshot of a single statement is current anyway. After its restarts, so is that of any other. */
@@ -186,13 +210,14 @@ final class TransactionLocks {
         claims.hasCurrentPlainReads |= excludesReaders() && restartAllowed;
     }
 
-    /** Claims a wait for the exclusive lock on the parent {@code key}. A replay ignores a lock that followed its check. */
-    void claimParent(byte[] key) {
+    /** Claims the reference lock of the parent {@code key}. A replay ignores a lock that followed its check. */
+    void claimParent(byte[] key, boolean exists) {
+        List<Access> parents = exists ? claims.parentKeys : claims.absentParentKeys;
         if (hasInsertLocks()
                 && !settings.ignoresOpenInserts()
                 && settings.getStatementKind() != StatementKind.BACKGROUND
-                && claims.parentKeys.size() < LockSets.MAX_LOCK_COUNT) {
-            claims.parentKeys.add(InsertLocks.createWaitOnlyLock(key));
+                && parents.size() < LockSets.MAX_LOCK_COUNT) {
+            parents.add(ReferenceLocks.createReferenceLock(key));
         }
     }
 
@@ -264,7 +289,8 @@ final class TransactionLocks {
         }
         LockOwner owner = settings.getLockOwner();
         if (!owner.hasSentCommand()) {
-            List<Access> locks = List.of(Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL));
+            updateLock = Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
+            List<Access> locks = List.of(updateLock);
             long timeoutNanos = Math.min(MAX_UPDATE_LOCK_WAIT_NANOS, settings.getLockWaitTimeoutNanos());
             CompletableFuture<@Nullable Void> wait =
                     manager.acquireLocks(owner, locks, List.of(), LockPurpose.UPDATE_LOCK, timeoutNanos);
@@ -446,7 +472,8 @@ final class TransactionLocks {
         }
         if (!absentKeys.isEmpty()) {
             claimSubrange(range, start, range.getExclusiveEnd());
-            claimCurrentRead(range.toRead());
+            claimCurrentRead(
+                    new Access(AccessKind.READ, range.key(), range.end(), range.columnMask() | ColumnMask.EXISTENCE));
         }
     }
 
@@ -516,11 +543,7 @@ final class TransactionLocks {
          * all earlier locks, and further ones could starve it. Without such locks it continues with {@link #awaitInserts}.
          */
         CompletableFuture<@Nullable Void> awaitParents(TransactionSnapshot.Step nextStep) {
-            List<Access> locks = claims.parentKeys.isEmpty() || hasAwaitedParents || !restartAllowed
-                    ? List.of()
-                    : claims.parentKeys.stream()
-                            .filter(this::hasExclusiveHolder)
-                            .toList();
+            List<Access> locks = hasAwaitedParents || !restartAllowed ? List.of() : listParentWaits();
             if (locks.isEmpty()) {
                 return awaitInserts(nextStep);
             }
@@ -530,11 +553,43 @@ final class TransactionLocks {
             });
         }
 
-        /** Only an exclusive lock conflicts with both {@code sharedLock} and an increment. */
-        private boolean hasExclusiveHolder(Access sharedLock) {
-            return manager.hasConflictingHolder(owner, sharedLock)
-                    && manager.hasConflictingHolder(
-                            owner, Access.ofKey(AccessKind.DELTA, sharedLock.key(), ColumnMask.ALL));
+        private List<Access> listParentWaits() {
+            if (claims.parentKeys.isEmpty() && claims.absentParentKeys.isEmpty()) {
+                return List.of();
+            }
+            return Stream.concat(
+                            claims.parentKeys.stream().filter(parent -> hasExclusiveHolder(parent.key())),
+                            manager.listInsertLocks(owner, claims.absentParentKeys).stream())
+                    .map(lock -> InsertLocks.createWaitOnlyLock(lock.key()))
+                    .toList();
+        }
+
+        /** Only an exclusive lock conflicts with both a shared lock and an increment. */
+        private boolean hasExclusiveHolder(byte[] key) {
+            return manager.hasConflictingHolder(owner, Access.ofKey(AccessKind.SHARED, key, ColumnMask.ALL))
+                    && manager.hasConflictingHolder(owner, Access.ofKey(AccessKind.DELTA, key, ColumnMask.ALL));
+        }
+
+        /** Without room for the reference locks, the commit is rejected while another transaction has a parent lock. */
+        private List<Access> addReferences(List<Access> locks) {
+            if (locks.isEmpty() || claims.parentKeys.isEmpty()) {
+                return locks;
+            }
+            List<Access> request = ReferenceLocks.addReferences(locks, claims.parentKeys);
+            return manager.hasRoomForOptionalLocks(owner, request) ? request : locks;
+        }
+
+        /** A transaction that kept its update lock while it awaits the parent lock would block the writers that it waits for. */
+        private void markUpdateLockProvisional(List<Access> locks) {
+            Access held = updateLock;
+            if (held != null
+                    && !holdsEarlierLocks
+                    && restartAllowed
+                    && locks.stream()
+                            .anyMatch(lock -> ReferenceLocks.isParentLock(lock) && lock.conflictsAfter(held))) {
+                provisionalLocks = concat(provisionalLocks, List.of(held));
+                updateLock = null;
+            }
         }
 
         /**
@@ -572,8 +627,8 @@ final class TransactionLocks {
                 return lockReads();
             }
             List<Access> conflicts = new ArrayList<>();
-            for (List<Access> accesses :
-                    List.of(claims.readKeys, claims.ranges, claims.writtenKeys, claims.indexEntries)) {
+            for (List<Access> accesses : List.of(
+                    claims.readKeys, claims.ranges, claims.writtenKeys, claims.indexEntries, claims.parentKeys)) {
                 accesses.forEach(access -> conflicts.addAll(listFormerConflicts(access)));
             }
             // A waiter that kept these locks would make later statements wait in the former keyspace too.
@@ -621,10 +676,13 @@ final class TransactionLocks {
             List<Access> missing = manager.omitHeld(owner, accesses, purpose);
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
+            List<Access> request = addReferences(locks);
             if (excludes && hasInsertLocks() && missing.size() == accesses.size()) {
-                return replaceLocks(locks, keys, purpose, this::lockRemainingClaims);
+                markUpdateLockProvisional(locks);
+                return replaceLocks(request, keys, purpose, this::lockRemainingClaims);
             }
-            TransactionSnapshot.Step acquisition = () -> acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
+            TransactionSnapshot.Step acquisition =
+                    () -> acquireLocks(request, keys, purpose, this::lockRemainingClaims);
             return continueAfter(holdsObsoleteLocks(accesses) ? manager.releaseLocks(owner) : null, acquisition);
         }
 
@@ -704,7 +762,7 @@ final class TransactionLocks {
             List<Access> locks = LockSets.coverAccesses(
                     concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
             if (isFree || !isOnlyStatement || hasAwaitedHolders || hasLockedReads || isExecuting || !restartAllowed) {
-                return acquireLocks(locks, keys, LockPurpose.PROGRESS, this::awaitBarrier);
+                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::awaitBarrier);
             }
             // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
             hasAwaitedHolders = true;

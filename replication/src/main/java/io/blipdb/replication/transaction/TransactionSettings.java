@@ -23,6 +23,7 @@ final class TransactionSettings {
     private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
     private boolean skipsUnheldRows;
     private boolean ignoresOpenInserts;
+    private boolean excludesReferences;
     private Map<Integer, List<Integer>> formerKeyspaceIds = Map.of();
     private StatementKind statementKind = StatementKind.QUERY;
 
@@ -98,6 +99,14 @@ final class TransactionSettings {
 
     void setIgnoresOpenInserts(boolean ignoresOpenInserts) {
         this.ignoresOpenInserts = ignoresOpenInserts;
+    }
+
+    boolean excludesReferences() {
+        return excludesReferences;
+    }
+
+    void setExcludesReferences(boolean excludesReferences) {
+        this.excludesReferences = excludesReferences;
     }
 
     StatementKind getStatementKind() {

@@ -27,6 +27,7 @@ final class PlanPreconditions {
         }
         if (transaction != null) {
             transaction.setFormerKeyspaceIds(plan.formerKeyspaceIds());
+            transaction.setExcludesReferences(plan.excludesReferences());
         }
         if (transaction != null
                 && (plan.changesData() || !state.getTransaction().isAutocommitted())) {

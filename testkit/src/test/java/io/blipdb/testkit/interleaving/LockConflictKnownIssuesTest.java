@@ -48,19 +48,6 @@ class LockConflictKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "writes_deadlock_unlike_innodb", message = "the errors.*1213")
-    void inserterOfAChildUpdatesTheParentWhileItsDeletionWaits() {
-        cluster.executeScript(first, "BEGIN; INSERT INTO ticket VALUES (2, 20, 0)");
-        cluster.executeStatement(second, "BEGIN");
-        CompletableFuture<Response> deletion = startStatement(second, "DELETE FROM event WHERE id = 20");
-
-        CompletableFuture<Response> update = startStatement(first, "UPDATE event SET price = 1 WHERE id = 20");
-        commitAfter(first, update);
-
-        assertNoErrors(List.of(update, deletion));
-    }
-
-    @Test
     @ExpectedFailure(issue = "kill_query_in_replay_rolls_back", message = "the killed statement.*but was: 1213")
     void killQueryDuringALongReplayFailsOnlyItsStatement() {
         String connectionId = cluster.executeStatement(first, "SELECT CONNECTION_ID()")
@@ -134,11 +121,6 @@ class LockConflictKnownIssuesTest {
         CompletableFuture<Response> response = connection.submitStatement(sql);
         cluster.runUntil(response::isDone, RESPONSE_TIMEOUT);
         return response;
-    }
-
-    private void commitAfter(SimulatedConnection connection, CompletableFuture<Response> response) {
-        cluster.awaitResult(response);
-        cluster.executeStatement(connection, "COMMIT");
     }
 
     private void assertNoErrors(List<CompletableFuture<Response>> responses) {

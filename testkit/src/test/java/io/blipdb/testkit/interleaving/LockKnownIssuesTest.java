@@ -79,17 +79,6 @@ class LockKnownIssuesTest {
                 .isEqualTo(1205);
     }
 
-    @Test
-    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the error of NOWAIT")
-    void openInsertOfAChildExcludesALockOnItsParent() {
-        cluster.executeScript(writer, """
-                CREATE TABLE d.sale (id INT PRIMARY KEY, stock_id INT, FOREIGN KEY (stock_id) REFERENCES d.stock (id));
-                BEGIN;
-                INSERT INTO d.sale VALUES (1, 2)""");
-
-        assertIsLocked(2);
-    }
-
     private void causeConflict(SimulatedConnection loser, SimulatedConnection winner) {
         cluster.executeScript(loser, "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM d.stock WHERE id = 2");
         cluster.executeStatement(winner, "UPDATE d.stock SET remaining = remaining + 1 WHERE id = 2");

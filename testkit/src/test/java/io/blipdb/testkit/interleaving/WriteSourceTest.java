@@ -124,7 +124,6 @@ class WriteSourceTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "parent_wait_differs_from_innodb", message = "the error of the write.*but was: 1213")
     void childOfASecondParentPassesTheReaderOfTheFirst() {
         cluster.executeScript(other, "INSERT INTO event VALUES (2, 20); BEGIN");
         cluster.executeScript(writer, "BEGIN; INSERT INTO booking VALUES (1, 1)");
@@ -136,7 +135,6 @@ class WriteSourceTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "parent_wait_differs_from_innodb", message = "the error of the write.*but was: 1205")
     void missingParentFailsDespiteAGapLock() {
         cluster.executeScript(other, "BEGIN; SELECT id FROM event WHERE id = 2 FOR UPDATE");
         cluster.executeScript(writer, "SELECT id FROM archive; SET innodb_lock_wait_timeout = 1");

@@ -7,6 +7,7 @@ import io.blipdb.sql.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The parts of a catalog from which a statement on base tables was planned. While they are unchanged, the plan serves
@@ -15,10 +16,19 @@ import java.util.Optional;
 final class PlanDependencies {
     private final List<QualifiedName> tableNames;
     private final List<Object> definitions;
+    private final boolean hasParentTable;
 
     PlanDependencies(List<QualifiedName> tableNames, Catalog catalog) {
         this.tableNames = tableNames;
         this.definitions = listDefinitions(tableNames, catalog);
+        this.hasParentTable = tableNames.stream()
+                .flatMap(name -> Stream.ofNullable(catalog.findTable(name)))
+                .anyMatch(table -> !catalog.getIncomingForeignKeys(table).isEmpty());
+    }
+
+    /** Returns whether a foreign key refers to one of the tables. */
+    boolean hasParentTable() {
+        return hasParentTable;
     }
 
     boolean areUnchangedIn(Catalog catalog) {

@@ -136,6 +136,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void setExcludesReferences(boolean excludesReferences) {
+        replicated.setExcludesReferences(excludesReferences);
+    }
+
+    @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
         replicated.lockKeyspace(keyspaceId, mode);
     }

@@ -1,0 +1,169 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The exclusion between the writer of a child row and FOR UPDATE or DELETE of its parent. */
+@Timeout(300)
+class ParentLockTest {
+    private static final String INSERT_CHILD = "INSERT INTO booking VALUES (1, 1)";
+    private static final String LOCK_PARENT = "SELECT id FROM event WHERE id = 1 FOR UPDATE";
+    private static final String COUNT_CHILDREN = "SELECT COUNT(*) FROM booking WHERE event_id = 1";
+    private static final String DECREMENT_PARENT = "UPDATE event SET remaining = remaining - 1 WHERE id = 1";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection writer = cluster.openConnection(1);
+    private final SimulatedConnection reader = cluster.openConnection(0);
+
+    /** As in a dump, the child is created first, so its keys precede those of its parent. */
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(writer, """
+                CREATE DATABASE d;
+                USE d;
+                SET foreign_key_checks = 0, innodb_lock_wait_timeout = 2;
+                CREATE TABLE booking (id INT AUTO_INCREMENT PRIMARY KEY, event_id INT,
+                    FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE);
+                CREATE TABLE event (id INT PRIMARY KEY, remaining INT, code INT UNIQUE);
+                SET foreign_key_checks = 1;
+                INSERT INTO event VALUES (1, 10, 1), (2, 10, 2);
+                INSERT INTO booking VALUES (9, NULL)""");
+        cluster.executeScript(
+                reader, "USE d; SET innodb_lock_wait_timeout = 2, transaction_isolation = 'READ-COMMITTED'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            READ COMMITTED  | INSERT INTO booking VALUES (1, 1)         | id = 1
+            READ COMMITTED  | INSERT INTO booking (event_id) VALUES (1) | remaining > 0
+            REPEATABLE READ | UPDATE booking SET event_id = 1           | code = 1
+            SERIALIZABLE    | INSERT INTO booking VALUES (1, 1)         | id < 5
+            """)
+    void lockOfAParentWaitsForItsUncommittedChild(String level, String write, String condition) {
+        cluster.executeScript(writer, "BEGIN; " + write);
+        cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN");
+        CompletableFuture<Response> read =
+                startStatement(reader, "SELECT * FROM event WHERE " + condition + " FOR UPDATE");
+        assertThat(read).isNotDone();
+
+        cluster.executeScript(writer, "COMMIT");
+
+        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
+        assertThat(cluster.executeScript(reader, COUNT_CHILDREN).listKeys()).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM event WHERE id = 1 FOR UPDATE NOWAIT | 3572
+            SELECT * FROM event FOR UPDATE NOWAIT               | 3572
+            SELECT id FROM event WHERE id = 2 FOR UPDATE NOWAIT | 0
+            SELECT id FROM event WHERE id = 1 FOR SHARE NOWAIT  | 0
+            UPDATE event SET remaining = 0 WHERE id = 1         | 0
+            INSERT INTO booking VALUES (2, 1)                   | 0
+            """)
+    void uncommittedChildExcludesOnlyForUpdateOfItsParent(String sql, int expectedError) {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; BEGIN");
+
+        assertThat(cluster.awaitResult(reader.submitStatement(sql)).errorNumber())
+                .isEqualTo(expectedError);
+    }
+
+    @Test
+    void skipLockedOmitsTheParentOfAnUncommittedChild() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+
+        assertThat(cluster.executeScript(
+                                reader, "BEGIN; SELECT id FROM event ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+                        .listKeys())
+                .containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOCK_PARENT, "DELETE FROM event WHERE id = 1"})
+    void writerOfAChildUpdatesTheParentForWhichAnotherWaits(String sql) {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN");
+        CompletableFuture<Response> waiter = startStatement(reader, sql);
+
+        cluster.executeScript(writer, DECREMENT_PARENT + "; COMMIT");
+
+        assertThat(cluster.awaitResult(waiter).errorNumber()).isZero();
+    }
+
+    @Test
+    void holderOfAnUpdatedParentLocksItWhileTheWriterOfAChildWaits() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN; " + DECREMENT_PARENT);
+        CompletableFuture<Response> decrement = startStatement(writer, DECREMENT_PARENT);
+
+        cluster.executeScript(reader, LOCK_PARENT + " NOWAIT; COMMIT");
+
+        assertThat(cluster.awaitResult(decrement).errorNumber()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMMIT, 0", "ROLLBACK, 1452"})
+    void childWaitsForTheUncommittedInsertOfItsParent(String endSql, int expectedError) {
+        cluster.executeScript(reader, "BEGIN; INSERT INTO event VALUES (3, 10, 3)");
+        cluster.executeScript(writer, "BEGIN");
+        CompletableFuture<Response> insert = startStatement(writer, "INSERT INTO booking VALUES (1, 3)");
+
+        cluster.executeScript(reader, endSql);
+
+        assertThat(cluster.awaitResult(insert).errorNumber()).isEqualTo(expectedError);
+    }
+
+    /** With a short delay, the node of the insert has not applied the parent lock yet. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void childrenStayUnchangedUnderAConcurrentParentLock(int autocommit) {
+        cluster.executeScript(writer, "SET autocommit = " + autocommit);
+        for (int delayMicros = 0; delayMicros <= 500; delayMicros += 50) {
+            cluster.executeScript(writer, "DELETE FROM booking; COMMIT");
+            cluster.executeScript(reader, "BEGIN");
+            CompletableFuture<Response> lock = reader.submitStatement(LOCK_PARENT);
+            cluster.runUntil(() -> false, Duration.ofNanos(1000L * delayMicros));
+            CompletableFuture<Response> insert = startStatement(writer, INSERT_CHILD);
+
+            assertThat(cluster.awaitResult(lock).errorNumber()).isZero();
+            assertThat(insert).isNotDone();
+            assertThat(cluster.executeScript(reader, COUNT_CHILDREN + " FOR UPDATE")
+                            .listKeys())
+                    .containsExactly("0");
+            cluster.executeScript(reader, "COMMIT");
+            assertThat(cluster.awaitResult(insert).errorNumber()).isZero();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "whether the reader holds the parent")
+    void lockOfAnUpdatedParentWaitsForItsUncommittedChild() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN");
+
+        assertThat(startStatement(reader, DECREMENT_PARENT).isDone()
+                        && startStatement(reader, LOCK_PARENT).isDone())
+                .as("whether the reader holds the parent")
+                .isFalse();
+    }
+
+    /** Returns once {@code sql} has ended or waits for a lock. */
+    private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
+        CompletableFuture<Response> response = connection.submitStatement(sql);
+        cluster.runUntil(response::isDone, Duration.ofMillis(100));
+        return response;
+    }
+}
