@@ -6,6 +6,6 @@
 
 **Cause.** A missing `CheckConstraint.explicitlyNamed` was read as false, so the check counted as the column's.
 
-**Fix.** The missing field is null, and such a check is kept unless it is that of a JSON column.
+**Fix.** The missing field is null, and such a check stops replication at the `MODIFY`, unless it is that of a JSON column.
 
 **Test.** `ImpliedActionsTest`.

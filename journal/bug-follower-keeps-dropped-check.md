@@ -8,9 +8,8 @@
 
 **Fix.** `ImpliedActions` replaces `JsonChecks`. It names table checks as MariaDB does, so a check without an explicit name is a column's, and is dropped when the column is redefined.
 `CheckConstraint.explicitlyNamed` protects a table check that is really called `sale_chk_1`. A followed `CREATE TABLE ... LIKE` keeps explicit names.
+The check of a column that the same statement drops frees its name. `CheckConstraint.originalName` keeps the source's name of a check that `RENAME TABLE` renames here.
 
-**Cost.** One optional catalog field. Checks that earlier releases stored lack it, so `MODIFY` [keeps them](bug-follower-drops-check-of-earlier-release.md), except for a JSON column's.
+**Cost.** Two optional catalog fields. An unnamed check that an earlier release stored [can be the column's or the table's](bug-follower-drops-check-of-earlier-release.md), so `MODIFY` of its column stops replication, unless it is a JSON column's.
 
-**Open** for those checks, and for two names that differ from MariaDB's: `ImpliedActions` counts the check of a column that the same statement drops, and `RENAME TABLE` changes an explicit name like `sale_chk_1`.
-
-**Tests.** `MariaDbFollowerTest.droppedCheckRefusesNoRow` and `tableChecksFollowAChangedColumn`; for the open names, `droppedCheckWithAGeneratedNameRefusesNoRow`.
+**Tests.** `MariaDbFollowerTest.droppedCheckRefusesNoRow`, `droppedCheckWithAGeneratedNameRefusesNoRow` and `tableChecksFollowAChangedColumn`; `ImpliedActionsTest`.

@@ -1,9 +1,15 @@
 # A migrated JSON column nests as a string
 
-**Found by** an independent test of the follower. **Open**; no fix was tried.
+**Found by** an independent test of the follower.
 
 **Symptom.** For the value `{"a":1}`, `JSON_SET('{}', '$.x', details)` and `JSON_OBJECT('x', details)` nest an object on MariaDB and a string here. `migrate check` reports the column.
 
 **Cause.** MariaDB's `JSON` is `LONGTEXT` with a `json_valid` check, and its functions treat such a column as a document. BlipDB has the same definition, but MySQL's rule for text.
 
-**Test.** `MariaDbFollowerTest.jsonColumnIsNestedAsADocument`.
+**Fix.** `JsonTextOperands` recognizes a `LONGTEXT` in `utf8mb4_bin` with that check, and casts it to JSON where a function nests it. As in MariaDB, the property passes through views, derived tables, set operations, subqueries and conditionals.
+
+**Cost.** MySQL nests a column of exactly this definition as a string. So do nodes of earlier releases during an upgrade.
+
+**Open** for the expressions of a table's definition. There, adding or dropping the check would change values that are stored or indexed, also by earlier releases. `migrate check` reports them.
+
+**Tests.** `MariaDbFollowerTest.jsonColumnIsNestedAsADocument`; for the open part, `jsonColumnIsNestedAsADocumentInAGeneratedColumn`.

@@ -1,6 +1,6 @@
 # The replica of a follower gets other checks
 
-**Found by** an independent test of the follower. **Open**; no fix was tried.
+**Found by** an independent test of the follower.
 
 **Symptom.** A cluster follows MariaDB with its own binary log on.
 
@@ -10,4 +10,10 @@
 
 **Cause.** The log carries the text that `ImpliedActions` wrote for BlipDB. In MySQL the names of checks are unique in a database, and `LIKE` generates new ones. MariaDB renames the column's check itself, so the implied `ADD CHECK` creates a second one, named `CONSTRAINT_1`.
 
-**Test.** `ReplicationKnownIssuesTest.replicaOfAFollowerAppliesChecks`.
+**Fix.** In the `MARIADB` dialect, the check of a renamed column is named `column:NAME`. That takes no generated name on the replica, and a later `MODIFY` drops it there too.
+
+**Cost.** The MariaDB replica evaluates the condition twice.
+
+**Open** for a MySQL replica. It would need other names than the cluster's, also in dumps and in the statements of clients.
+
+**Tests.** `ReplicationKnownIssuesTest.mariaDbReplicaOfAFollowerAppliesChecks`; for the open part, `mySqlReplicaOfAFollowerAppliesChecks`.

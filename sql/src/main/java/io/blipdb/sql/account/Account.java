@@ -1,5 +1,8 @@
 package io.blipdb.sql.account;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param locked whether logins are refused
  * @param tlsRequired whether logins without TLS are refused
  * @param grants at most one non-empty grant per scope
+ * @param createdAsRole whether CREATE ROLE made the account; null if an earlier release has written it
+ * @param revokedDefaultRole the default role that a MariaDB source has revoked, and that a new grant activates again
  */
 public record Account(
         AccountName name,
@@ -30,7 +35,9 @@ public record Account(
         boolean locked,
         boolean tlsRequired,
         List<Grant> grants,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean createdAsRole,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccountName revokedDefaultRole) {
     public static final int NO_ID = 0;
 
     public Account {
@@ -40,13 +47,14 @@ public record Account(
 
     /** Creates an account without privileges. */
     public Account(AccountIdentity identity, Credential credential, boolean locked) {
-        this(identity.name(), identity.id(), credential, null, 0, locked, false, List.of(), List.of());
+        this(identity.name(), identity.id(), credential, null, 0, locked, false, List.of(), List.of(), false, null);
     }
 
     /** Creates {@code root@%} with every privilege. */
     public static Account createRoot(Credential credential) {
         Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
-        return new Account(AccountName.ROOT, NO_ID, credential, null, 0, false, false, List.of(grant), List.of());
+        return new Account(
+                AccountName.ROOT, NO_ID, credential, null, 0, false, false, List.of(grant), List.of(), null, null);
     }
 
     public AccountIdentity getIdentity() {
@@ -63,7 +71,9 @@ public record Account(
                 locked,
                 tlsRequired,
                 grants,
-                roles);
+                roles,
+                createdAsRole,
+                revokedDefaultRole);
     }
 
     /** As in MySQL, only the most specific of the database-level grants that match {@code object} applies. */
@@ -134,12 +144,32 @@ public record Account(
 
     public Account withCredentials(Credential newCredential, @Nullable Credential newRetainedCredential) {
         return new Account(
-                name, id, newCredential, newRetainedCredential, maxConnectionCount, locked, tlsRequired, grants, roles);
+                name,
+                id,
+                newCredential,
+                newRetainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                grants,
+                roles,
+                createdAsRole,
+                revokedDefaultRole);
     }
 
     public Account withOptions(int newMaxConnectionCount, boolean isLocked, boolean requiresTls) {
         return new Account(
-                name, id, credential, retainedCredential, newMaxConnectionCount, isLocked, requiresTls, grants, roles);
+                name,
+                id,
+                credential,
+                retainedCredential,
+                newMaxConnectionCount,
+                isLocked,
+                requiresTls,
+                grants,
+                roles,
+                createdAsRole,
+                revokedDefaultRole);
     }
 
     public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
@@ -154,7 +184,59 @@ public record Account(
 
     public Account withGrants(List<Grant> newGrants, List<RoleGrant> newRoles) {
         return new Account(
-                name, id, credential, retainedCredential, maxConnectionCount, locked, tlsRequired, newGrants, newRoles);
+                name,
+                id,
+                credential,
+                retainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                newGrants,
+                newRoles,
+                createdAsRole,
+                revokedDefaultRole);
+    }
+
+    /** Returns whether MariaDB, which has separate names for users and roles, would have this account as a role. */
+    public boolean isRole() {
+        return requireNonNullElse(
+                createdAsRole,
+                locked && !credential.hasPassword() && name.host().equals("%"));
+    }
+
+    public Account toRole() {
+        return new Account(
+                name,
+                id,
+                credential,
+                retainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                grants,
+                roles,
+                true,
+                revokedDefaultRole);
+    }
+
+    public Account withRevokedDefaultRole(@Nullable AccountName role) {
+        return new Account(
+                name,
+                id,
+                credential,
+                retainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                grants,
+                roles,
+                createdAsRole,
+                role);
+    }
+
+    /** Returns this account with {@code role}, if that is a default role, as its {@link #revokedDefaultRole}. */
+    public Account retainDefaultRole(AccountName role) {
+        return listDefaultRoles().contains(role) ? withRevokedDefaultRole(role) : this;
     }
 
     public @Nullable RoleGrant findRole(AccountName role) {

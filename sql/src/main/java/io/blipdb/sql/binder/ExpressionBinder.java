@@ -75,7 +75,7 @@ public final class ExpressionBinder {
     public Aggregate bindAggregate(
             ExpressionNode.AggregateCall call, Function<List<Expression>, Aggregate> distinctCountFactory) {
         deriveParameterTypes(call);
-        List<Expression> arguments = bindAll(call.arguments());
+        List<Expression> arguments = castJsonText(call.name(), call.arguments(), bindAll(call.arguments()));
         List<SortKey> sortKeys = call.orderBy().stream()
                 .map(item -> new SortKey(bindSortKey(item.expression(), arguments), item.descending()))
                 .toList();
@@ -142,7 +142,8 @@ public final class ExpressionBinder {
                 IntervalArithmetic.createDifference(
                         difference.unit(), bind(difference.start()), bind(difference.end()));
             case ExpressionNode.FunctionCall call ->
-                BuiltInFunctions.REGISTRY.bindCall(createCall(call.name(), bindAll(call.arguments())));
+                BuiltInFunctions.REGISTRY.bindCall(createCall(
+                        call.name(), castJsonText(call.name(), call.arguments(), bindAll(call.arguments()))));
             default -> throw createMisplacedError(node);
         };
     }
@@ -154,6 +155,10 @@ public final class ExpressionBinder {
             expressions.add(bind(node));
         }
         return expressions;
+    }
+
+    private List<Expression> castJsonText(String functionName, List<ExpressionNode> nodes, List<Expression> arguments) {
+        return new JsonTextOperands(this, scope).castNestedArguments(functionName, nodes, arguments);
     }
 
     /** Unlike a hexadecimal literal, a bit literal is signed in arithmetic. */

@@ -22,4 +22,9 @@ public interface Scope {
     default @Nullable AccountName findDefiner() {
         return null;
     }
+
+    /** Returns whether {@code node} is a column or a bound subquery with {@link JsonTextOperands JSON text}. */
+    default boolean isJsonText(ExpressionNode node) {
+        return false;
+    }
 }

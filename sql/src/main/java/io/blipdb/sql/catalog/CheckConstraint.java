@@ -1,8 +1,12 @@
 package io.blipdb.sql.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitionScheme the partitions whose bounds the condition stands for, or null
  * @param explicitlyNamed whether the CHECK clause had a name; null for a check that an earlier release has stored
+ * @param originalName the explicit name, if renaming the table has changed it; MariaDB keeps that name
  */
 public record CheckConstraint(
         String name,
@@ -17,14 +22,53 @@ public record CheckConstraint(
         boolean enforced,
         @Nullable PartitionScheme partitionScheme,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean explicitlyNamed) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean explicitlyNamed,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String originalName) {
+    private static final Pattern JSON_CONDITION =
+            Pattern.compile("(?iU)\\(?json_valid\\((?:`((?:[^`]|``)+)`|([\\w$]+))\\)\\)?");
+
+    public CheckConstraint(
+            String name,
+            String expression,
+            boolean enforced,
+            @Nullable PartitionScheme partitionScheme,
+            boolean explicitlyNamed) {
+        this(name, expression, enforced, partitionScheme, explicitlyNamed, null);
+    }
+
+    /** Returns the name of the column if the condition is {@code json_valid(column)}, or else null. */
+    public @Nullable String findJsonColumnName() {
+        Matcher matcher = JSON_CONDITION.matcher(expression);
+        if (!matcher.matches()) {
+            return null;
+        }
+        return matcher.group(1) == null ? matcher.group(2) : matcher.group(1).replace("``", "`");
+    }
+
     /** Returns whether a CHECK clause created this constraint. No statement can see or name any other. */
     public boolean isDeclared() {
         return partitionScheme == null;
     }
 
     public CheckConstraint withName(String newName) {
-        return new CheckConstraint(newName, expression, enforced, partitionScheme, explicitlyNamed);
+        return new CheckConstraint(newName, expression, enforced, partitionScheme, explicitlyNamed, null);
+    }
+
+    /** Returns this check with the {@code newName} that follows from a new name of its table. */
+    public CheckConstraint withDerivedName(String newName) {
+        boolean changesExplicitName =
+                originalName == null && !newName.equals(name) && requireNonNullElse(explicitlyNamed, true);
+        return new CheckConstraint(
+                newName,
+                expression,
+                enforced,
+                partitionScheme,
+                explicitlyNamed,
+                changesExplicitName ? name : originalName);
+    }
+
+    public CheckConstraint withEnforcement(boolean isEnforced) {
+        return new CheckConstraint(name, expression, isEnforced, partitionScheme, explicitlyNamed, originalName);
     }
 
     public SqlException createViolation() {

@@ -114,6 +114,7 @@ final class AlterTableStatement {
         if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
             requireDefaultSettings(target, session);
         }
+        context.checkLoggedGenerations(editor, table, target);
         if (editor.hasBinaryLog()) {
             LoggedAlteration.requireRepeatableActions(table, target, statement.actions(), editor);
         }

@@ -26,6 +26,7 @@ import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Plans one node's schema and account statements, and resumes the schema changes that other nodes abandon. */
@@ -69,7 +70,7 @@ public final class CatalogService implements AutoCloseable {
                 createPlan(planning, truncate, TableStatements::truncateTable);
             case SchemaStatement.RenameTable rename -> createPlan(planning, rename, TableStatements::renameTables);
             case SchemaStatement.CreateView create ->
-                createPlan(planning, new CreateViewStatement(create, planning), CreateViewStatement::execute);
+                createPlan(planning, CreateViewStatement.planStatement(create, planning), Consumer::accept);
             case SchemaStatement.DropView drop -> createPlan(planning, drop, TableStatements::dropViews);
             case SchemaStatement.MaintainTable maintain -> new MaintainTableStatement(maintain, planning);
         };

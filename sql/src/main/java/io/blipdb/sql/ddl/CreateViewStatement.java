@@ -20,6 +20,7 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** CREATE VIEW and ALTER VIEW. Planning the query validates it and requires its privileges. */
 final class CreateViewStatement {
@@ -29,7 +30,16 @@ final class CreateViewStatement {
     private final List<String> queryColumnNames;
     private final List<String> defaultColumnNames;
 
-    CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
+    /** Only the execution tells whether {@code statement} comes from MariaDB, which has other rules for names. */
+    static Consumer<DefinitionContext> planStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
+        var planned = new CreateViewStatement(statement, planning, false);
+        return context -> (context.session().isFromMariaDb()
+                        ? new CreateViewStatement(statement, planning, true)
+                        : planned)
+                .execute(context);
+    }
+
+    private CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning, boolean isFromMariaDb) {
         this.statement = statement;
         this.collation = planning.getConnectionCollation();
         var describer = new ViewDescriber(planning) {
@@ -38,8 +48,8 @@ final class CreateViewStatement {
                 return collation;
             }
         };
-        var normalized =
-                new ViewNormalizer(statement, planning).normalizeQuery(listLabels(statement.queryText(), describer));
+        var normalized = new ViewNormalizer(statement, planning, isFromMariaDb)
+                .normalizeQuery(listLabels(statement.queryText(), describer));
         this.queryText = normalized.text();
         this.queryColumnNames = listLabels(queryText, describer);
         this.defaultColumnNames = normalized.columnNames();
@@ -51,7 +61,7 @@ final class CreateViewStatement {
                 .toList();
     }
 
-    void execute(DefinitionContext context) {
+    private void execute(DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE_VIEW);
         boolean replaces = statement.mode() != SchemaStatement.ViewMode.CREATE;
         if (replaces) {

@@ -6,6 +6,7 @@ import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.binder.table.MariaDbGenerations;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -13,6 +14,7 @@ import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
@@ -189,6 +191,13 @@ record DefinitionContext(
 
     static boolean logsForMariaDb(CatalogEditor editor) {
         return Dialect.fromVariables(editor.getOriginalCatalog().getGlobalVariables()) == Dialect.MARIADB;
+    }
+
+    /** Refuses a definition that would stop a MariaDB replica. {@code original} is null for a new table. */
+    void checkLoggedGenerations(CatalogEditor editor, @Nullable Table original, Table target) {
+        if (isLogged && editor.hasBinaryLog() && logsForMariaDb(editor) && !session.isFromMariaDb()) {
+            MariaDbGenerations.checkNewColumns(original, target);
+        }
     }
 
     private void logText(CatalogEditor editor, Supplier<String> text, String sqlMode) {

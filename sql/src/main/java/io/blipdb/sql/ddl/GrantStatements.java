@@ -10,6 +10,7 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
@@ -138,8 +139,12 @@ final class GrantStatements {
             for (UserName user : users) {
                 Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
                 // Only MariaDB also revokes the roles.
-                editor.putAccount(
-                        account.withGrants(List.of(), context.session().isFromMariaDb() ? List.of() : account.roles()));
+                if (context.session().isFromMariaDb()) {
+                    for (RoleGrant grant : account.roles()) {
+                        account = account.retainDefaultRole(grant.role()).withoutRole(grant.role());
+                    }
+                }
+                editor.putAccount(account.withGrants(List.of(), account.roles()));
             }
         });
     }
@@ -154,6 +159,9 @@ final class GrantStatements {
             UserStatements.checkAdministrator(context);
         }
         AccountName name = context.resolveAccount(user.user());
+        if (user.isIdentified()) {
+            UserStatements.checkAccountKind(editor, context, name, false);
+        }
         Account account = user.isIdentified() && editor.findAccount(name) == null
                 ? UserStatements.createAccount(editor, context, name)
                 : getGrantee(editor, context, user.user(), ErrorCode.CANT_CREATE_USER_WITH_GRANT);

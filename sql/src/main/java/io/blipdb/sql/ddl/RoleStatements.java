@@ -64,17 +64,32 @@ public final class RoleStatements {
             throw new SqlException(ErrorCode.ROLE_GRANTED_TO_ITSELF, account.name(), role.name());
         }
         RoleGrant held = Objects.requireNonNullElse(account.findRole(role.name()), grant);
-        editor.putAccount(account.withRole(
-                new RoleGrant(role.name(), held.adminOption() || grant.adminOption(), held.activeByDefault())));
+        boolean restoresDefault = role.name().equals(account.revokedDefaultRole());
+        editor.putAccount((restoresDefault ? account.withRevokedDefaultRole(null) : account)
+                .withRole(new RoleGrant(
+                        role.name(),
+                        held.adminOption() || grant.adminOption(),
+                        held.activeByDefault() || restoresDefault)));
     }
 
     static void revokeRoles(AccountStatement.RevokeRoles statement, DefinitionContext context) {
+        if (statement.adminOptionOnly()) {
+            UserStatements.requireMariaDbSource("REVOKE ADMIN OPTION", context);
+        }
         context.executeEdit(editor -> {
             for (UserName role : statement.roles()) {
                 AccountName roleName = authorizeRole(editor, context, context.resolveAccount(role))
                         .name();
                 for (UserName user : statement.users()) {
-                    editor.putAccount(authorizeGrantee(editor, context, user).withoutRole(roleName));
+                    Account account = authorizeGrantee(editor, context, user);
+                    RoleGrant held = account.findRole(roleName);
+                    if (held != null && statement.adminOptionOnly()) {
+                        editor.putAccount(account.withRole(new RoleGrant(roleName, false, held.activeByDefault())));
+                    } else {
+                        editor.putAccount(
+                                (context.session().isFromMariaDb() ? account.retainDefaultRole(roleName) : account)
+                                        .withoutRole(roleName));
+                    }
                 }
             }
         });
@@ -89,7 +104,7 @@ public final class RoleStatements {
                             context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.CREATE_USER));
                     context.checkManageable(editor, getAccount(editor, name));
                 }
-                Account account = getAccount(editor, name);
+                Account account = getAccount(editor, name).withRevokedDefaultRole(null);
                 List<AccountName> selectedRoles = resolveSelection(statement.roles(), account);
                 editor.putAccount(account.withGrants(
                         account.grants(),

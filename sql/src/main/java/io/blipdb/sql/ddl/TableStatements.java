@@ -139,12 +139,12 @@ final class TableStatements {
     static void dropViews(SchemaStatement.DropView statement, DefinitionContext context) {
         dropObjects(statement.names(), statement.ifExists(), context, (editor, names) -> {
             for (QualifiedName name : names) {
-                if (editor.findTable(name) != null) {
+                if (editor.findTable(name) != null && !context.session().isFromMariaDb()) {
                     throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");
                 }
             }
             List<QualifiedName> existing =
-                    names.stream().filter(editor::containsName).toList();
+                    names.stream().filter(name -> editor.findView(name) != null).toList();
             existing.forEach(editor::removeView);
             return existing;
         });
@@ -242,6 +242,7 @@ final class TableStatements {
                 editor.getOriginalCatalog(),
                 context.transactions().manager().hasReachedVersion3());
         context.checkNewForeignKeys(editor, name, table.getForeignKeys());
+        context.checkLoggedGenerations(editor, null, table);
         new TableEdits(editor).createTable(table);
         return Optional.of(table);
     }

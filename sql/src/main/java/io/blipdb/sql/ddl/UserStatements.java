@@ -32,6 +32,12 @@ final class UserStatements {
     private UserStatements() {}
 
     static void createUsers(AccountStatement.CreateUser statement, DefinitionContext context) {
+        if (statement.orReplace()) {
+            requireMariaDbSource("CREATE OR REPLACE " + (statement.isRole() ? "ROLE" : "USER"), context);
+        }
+        if (statement.roleAdmin() != null) {
+            requireMariaDbSource("CREATE ROLE ... WITH ADMIN", context);
+        }
         checkAdministrator(context);
         editAccounts(
                 "CREATE USER",
@@ -40,22 +46,39 @@ final class UserStatements {
                 (editor, skippedNames) -> {
                     for (UserSpecification user : statement.users()) {
                         AccountName name = context.resolveAccount(user.user());
-                        if (editor.findAccount(name) != null) {
+                        checkAccountKind(editor, context, name, statement.isRole());
+                        Account existing = editor.findAccount(name);
+                        if (existing != null && !statement.orReplace()) {
                             skippedNames.add(name);
-                        } else {
-
-                            editor.putAccount(LoginSettings.applySettings(
-                                    createAccount(editor, context, name), user, statement.options(), context));
-                            statement
-                                    .defaultRoles()
-                                    .forEach(role -> RoleStatements.addRole(
-                                            editor,
-                                            context,
-                                            user.user(),
-                                            new RoleGrant(context.resolveAccount(role), false, true)));
+                            continue;
                         }
+                        if (existing != null) {
+                            context.checkManageable(editor, existing);
+                            dropAccount(editor, context, name);
+                        }
+                        storeNewAccount(editor, context, statement, user);
                     }
                 });
+    }
+
+    private static void storeNewAccount(
+            CatalogEditor editor,
+            DefinitionContext context,
+            AccountStatement.CreateUser statement,
+            UserSpecification user) {
+        AccountName name = context.resolveAccount(user.user());
+        Account account =
+                LoginSettings.applySettings(createAccount(editor, context, name), user, statement.options(), context);
+        editor.putAccount(statement.isRole() ? account.toRole() : account);
+        for (UserName role : statement.defaultRoles()) {
+            RoleStatements.addRole(
+                    editor, context, user.user(), new RoleGrant(context.resolveAccount(role), false, true));
+        }
+        // MariaDB also accepts an administrator that does not exist.
+        UserName admin = statement.roleAdmin();
+        if (admin != null && editor.findAccount(context.resolveAccount(admin)) != null) {
+            RoleStatements.addRole(editor, context, admin, new RoleGrant(name, true, false));
+        }
     }
 
     static void alterUsers(AccountStatement.AlterUser statement, DefinitionContext context) {
@@ -75,6 +98,7 @@ final class UserStatements {
                 (editor, skippedNames) -> {
                     for (UserSpecification user : statement.users()) {
                         findManagedAccount(editor, context, user.user(), skippedNames)
+                                .filter(account -> !(statement.ifExists() && hasOtherKind(account, false, context)))
                                 .ifPresent(account -> editor.putAccount(
                                         LoginSettings.applySettings(account, user, statement.options(), context)));
                     }
@@ -89,10 +113,10 @@ final class UserStatements {
                 context,
                 (editor, skippedNames) -> {
                     for (UserName user : statement.users()) {
-                        findManagedAccount(editor, context, user, skippedNames).ifPresent(account -> {
-                            checkNotDefiner("DROP USER", account.name(), editor, context);
-                            editor.removeAccount(account.name());
-                        });
+                        findManagedAccount(editor, context, user, skippedNames)
+                                .filter(account ->
+                                        !(statement.ifExists() && hasOtherKind(account, statement.isRole(), context)))
+                                .ifPresent(account -> dropAccount(editor, context, account.name()));
                     }
                 });
     }
@@ -115,6 +139,34 @@ final class UserStatements {
                         });
             }
         });
+    }
+
+    private static void dropAccount(CatalogEditor editor, DefinitionContext context, AccountName name) {
+        checkNotDefiner("DROP USER", name, editor, context);
+        if (context.session().isFromMariaDb()) {
+            editor.getAccounts().getAll().stream()
+                    .filter(holder -> holder.findRole(name) != null)
+                    .forEach(holder -> editor.putAccount(holder.retainDefaultRole(name)));
+        }
+        editor.removeAccount(name);
+    }
+
+    /** MariaDB has separate names for users and roles, so a statement about one kind does not denote the other. */
+    private static boolean hasOtherKind(Account account, boolean isRole, DefinitionContext context) {
+        return context.session().isFromMariaDb() && account.isRole() != isRole;
+    }
+
+    static void checkAccountKind(CatalogEditor editor, DefinitionContext context, AccountName name, boolean isRole) {
+        Account account = editor.findAccount(name);
+        if (account != null && hasOtherKind(account, isRole, context)) {
+            throw SqlException.unsupported("a user and a role with the same name " + name.user());
+        }
+    }
+
+    static void requireMariaDbSource(String construct, DefinitionContext context) {
+        if (!context.session().isFromMariaDb()) {
+            throw SqlException.unsupported(construct);
+        }
     }
 
     /** The accounts that {@code body} skips each get {@code noteCode}, or fail the statement if that is null. */

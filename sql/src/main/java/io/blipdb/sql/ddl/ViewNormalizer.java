@@ -31,13 +31,18 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
     private final QueryRewriter rewriter;
     private final PlanningContext planning;
     private final Collation collation;
+    private final String repetitionPrefix;
     private final @Nullable String viewDatabase;
     private final IdentityHashMap<SelectItem, Integer> wildcardColumnCounts = new IdentityHashMap<>();
 
-    ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning) {
+    ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning, boolean isFromMariaDb) {
         super(planning.getCatalog(), planning.getTransactionManager(), planning.getDefaultDatabase(), _ -> {});
         this.planning = planning;
-        rewriter = new QueryRewriter(QueryRewriter.replaceInvalidLabels(statement.queryText()));
+        rewriter = new QueryRewriter(QueryRewriter.replaceInvalidLabels(
+                isFromMariaDb
+                        ? HiddenTables.renameHidingTables(statement.queryText(), planning)
+                        : statement.queryText()));
+        repetitionPrefix = isFromMariaDb ? ViewLabels.MARIADB_REPETITION_PREFIX : ViewLabels.NAME_PREFIX;
         viewDatabase = statement.name().database();
         collation = planning.getConnectionCollation();
     }
@@ -58,7 +63,7 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
                 .toList();
         IntPredicate isGenerated =
                 index -> index < items.size() && items.get(index).hasGeneratedLabel();
-        List<String> names = ViewLabels.deriveNames(labels, isGenerated, ViewLabels.NAME_PREFIX);
+        List<String> names = ViewLabels.deriveNames(labels, isGenerated, repetitionPrefix);
         ViewLabels.findRepeatedIndexes(labels, names)
                 .filter(isGenerated)
                 .forEach(index -> rewriter.setAlias(items.get(index), names.get(index)));

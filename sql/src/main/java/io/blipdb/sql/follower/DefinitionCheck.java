@@ -20,10 +20,14 @@ import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
+import io.blipdb.sql.parser.tree.TableElement.IndexDefinition;
+import io.blipdb.sql.parser.tree.TableElement.IndexKind;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.convert.EqualConversions;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -138,7 +142,7 @@ final class DefinitionCheck {
     private boolean computesOnly(String expression, Predicate<Object> condition) {
         Set<String> operandNames = TableExpressions.findColumnNames(expression);
         if (actions.stream().anyMatch(action -> switch (action) {
-            case AlterAction.AddColumn add -> operandNames.contains(add.column().name());
+            case AlterAction.AddColumn add -> operandNames.contains(add.column().name()) && !addsOnlyNull(add);
             case AlterAction.ChangeColumn change ->
                 operandNames.contains(change.column().name());
             case AlterAction.RenameColumn rename -> operandNames.contains(rename.newName());
@@ -146,12 +150,30 @@ final class DefinitionCheck {
         })) {
             return false;
         }
-        Expression bound = TableExpressions.bindText(expression, table.getColumns());
+        List<Column> operands = new ArrayList<>(table.getColumns());
+        for (AlterAction action : actions) {
+            if (action instanceof AlterAction.AddColumn add && addsOnlyNull(add)) {
+                operands.add(ReplicatedValues.createColumn(table, add.column()));
+            }
+        }
+        Expression bound = TableExpressions.bindText(expression, operands);
         var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
         return !hasRow(row -> {
-            Object value = bound.evaluate(row, context);
+            Object value = bound.evaluate(Arrays.copyOf(row, operands.size()), context);
             return value != null && !condition.test(value);
         });
+    }
+
+    private boolean addsOnlyNull(AlterAction.AddColumn add) {
+        ColumnDefinition column = add.column();
+        return table.findColumnPosition(column.name()) < 0
+                && !Boolean.FALSE.equals(column.nullable())
+                && column.defaultValue() == null
+                && column.generatedAs() == null
+                && !column.autoIncrement()
+                && actions.stream()
+                        .noneMatch(action -> action instanceof AlterAction.AddConstraint(IndexDefinition index)
+                                && index.kind() == IndexKind.PRIMARY);
     }
 
     private void checkNumbering(ColumnDefinition column) {

@@ -2,13 +2,16 @@ package io.blipdb.sql.follower;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.DefinitionEditor;
+import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement;
@@ -19,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spells out what a definition of MariaDB implies for the table's current checks and columns. There, the check of a column is
@@ -26,7 +31,6 @@ import java.util.regex.Pattern;
  */
 final class ImpliedActions {
     private static final Pattern GENERATED_NAME = Pattern.compile(".*_chk_\\d+");
-    private static final Pattern JSON_CONDITION = Pattern.compile("(?i)\\(?json_valid\\((`[^`]+`|\\w+)\\)\\)?");
 
     private final DefinitionEditor editor;
     private final Set<String> usedCheckNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -58,6 +62,7 @@ final class ImpliedActions {
 
     private void translateAlteration(SchemaStatement.AlterTable alter, Table table, Dialect logDialect) {
         Set<String> droppedCheckNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> droppedColumnNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         Set<String> redefinedColumnNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         Map<String, String> newColumnNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (AlterAction action : DefinitionCheck.listActions(alter)) {
@@ -67,6 +72,7 @@ final class ImpliedActions {
                     newColumnNames.put(change.oldName(), change.column().name());
                 }
                 case AlterAction.RenameColumn(String oldName, String newName) -> newColumnNames.put(oldName, newName);
+                case AlterAction.DropColumn drop -> droppedColumnNames.add(drop.name());
                 case AlterAction.DropConstraint(String name) -> droppedCheckNames.add(name);
                 case AlterAction.AddConstraint(TableElement element) -> reserveCheckName(element);
                 default -> {}
@@ -78,20 +84,37 @@ final class ImpliedActions {
         String dropPrefix = logDialect == Dialect.MARIADB ? "DROP CONSTRAINT IF EXISTS " : "DROP CONSTRAINT ";
         List<String> actions = new ArrayList<>();
         for (CheckConstraint check : table.getDeclaredChecks()) {
-            if (droppedCheckNames.contains(check.name())) {
+            String sourceName = requireNonNullElse(check.originalName(), check.name());
+            if (droppedCheckNames.contains(sourceName)) {
+                editor.renameDroppedConstraint(sourceName, check.name());
                 continue;
             }
-            usedCheckNames.add(check.name());
-            String quotedName = SqlQuoting.quoteIdentifier(check.name());
             Set<String> columnNames = TableExpressions.findColumnNames(check.expression());
-            boolean isColumnCheck = columnNames.size() == 1 && isUnnamedOnSource(check);
-            if (isColumnCheck && redefinedColumnNames.containsAll(columnNames)) {
-                actions.add(dropPrefix + quotedName);
-            } else if (columnNames.stream().anyMatch(newColumnNames::containsKey)) {
-                actions.add(dropPrefix + quotedName);
+            if (columnNames.size() == 1 && droppedColumnNames.containsAll(columnNames)) {
+                continue;
+            }
+            if (columnNames.size() == 1 && redefinedColumnNames.containsAll(columnNames) && hasUnknownOwner(check)) {
+                throw SqlException.unsupported(
+                        "redefining the column of the check %s, which an earlier release has stored; drop the check if it is the column's on the source, or else give it the source's name"
+                                .formatted(check.name()));
+            }
+            usedCheckNames.add(check.name());
+            String dropAction = dropPrefix + SqlQuoting.quoteIdentifier(check.name());
+            String ownerName = findOwnerColumnName(check, columnNames);
+            if (ownerName != null
+                    && (redefinedColumnNames.contains(ownerName) || droppedColumnNames.contains(ownerName))) {
+                actions.add(dropAction);
+            } else if (Stream.concat(columnNames.stream(), Stream.ofNullable(ownerName))
+                    .anyMatch(newColumnNames::containsKey)) {
+                String name = ownerName == null
+                        ? sourceName
+                        : SourceDialect.COLUMN_CHECK_PREFIX + newColumnNames.getOrDefault(ownerName, ownerName);
+                // A generated name is unique in the database, as MySQL requires. MariaDB would generate another.
+                boolean generatesName = ownerName != null && isUnnamedOnSource(check) && logDialect != Dialect.MARIADB;
+                actions.add(dropAction);
                 actions.add("ADD %sCHECK (%s)"
                         .formatted(
-                                isColumnCheck ? "" : "CONSTRAINT " + quotedName + " ",
+                                generatesName ? "" : "CONSTRAINT " + SqlQuoting.quoteIdentifier(name) + " ",
                                 editor.formatExpression(check.expression(), newColumnNames)));
             }
         }
@@ -107,8 +130,22 @@ final class ImpliedActions {
      */
     static boolean isUnnamedOnSource(CheckConstraint check) {
         return GENERATED_NAME.matcher(check.name()).matches()
-                && (!requireNonNullElse(check.explicitlyNamed(), true)
-                        || JSON_CONDITION.matcher(check.expression()).matches());
+                && (!requireNonNullElse(check.explicitlyNamed(), true) || check.findJsonColumnName() != null);
+    }
+
+    /** Returns the column whose definition has {@code check} on the source, or null for a check of the table. */
+    private static @Nullable String findOwnerColumnName(CheckConstraint check, Set<String> columnNames) {
+        if (check.name().startsWith(SourceDialect.COLUMN_CHECK_PREFIX)) {
+            return check.name().substring(SourceDialect.COLUMN_CHECK_PREFIX.length());
+        }
+        return columnNames.size() == 1 && isUnnamedOnSource(check) ? Iterables.getOnlyElement(columnNames) : null;
+    }
+
+    /** Earlier releases generated the same names for the checks of a column and for those of the table. */
+    static boolean hasUnknownOwner(CheckConstraint check) {
+        return check.explicitlyNamed() == null
+                && GENERATED_NAME.matcher(check.name()).matches()
+                && !isUnnamedOnSource(check);
     }
 
     private void reserveCheckName(TableElement element) {

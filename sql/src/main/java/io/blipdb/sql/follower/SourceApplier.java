@@ -209,6 +209,9 @@ final class SourceApplier implements Runnable {
             var applier = new DefinitionApplier(session, ownerToken);
             if (started == null || !started.gtid().equals(origin.gtid()) || !applier.hasTakenEffect(started)) {
                 Catalog catalog = session.readCatalog();
+                if (definition.skipsMissingTable(catalog)) {
+                    return null;
+                }
                 manager.executeBlocking(transaction -> {
                     DefinitionCheck.requireEqualEffect(definition, catalog, transaction);
                     return true;

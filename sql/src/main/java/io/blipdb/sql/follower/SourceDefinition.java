@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableMap;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binlog.QueryEvent;
 import io.blipdb.sql.binlog.QuerySettings;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
@@ -34,7 +35,8 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
     /** MySQL appends this to the CREATE TABLE of a CREATE TABLE ... SELECT. */
     private static final Pattern TRANSACTION_SUFFIX = Pattern.compile("(?s)^(CREATE TABLE .*) START TRANSACTION$");
 
-    private static final Pattern MAINTENANCE = Pattern.compile("(?i)(FLUSH|ANALYZE|OPTIMIZE|REPAIR)\\b");
+    private static final Pattern MAINTENANCE =
+            Pattern.compile("(?is)(?>SET\\s+STATEMENT\\b.*?\\bFOR\\s+)?(FLUSH|ANALYZE|OPTIMIZE|REPAIR)\\b");
 
     /** The bits of MariaDB's modes that give a definition another meaning. */
     private static final ImmutableMap<String, Integer> UNSUPPORTED_MODE_BITS =
@@ -81,6 +83,13 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
 
     static Collation getCollation(String variableName, int id) {
         return Collation.findById(id).orElseThrow(() -> SqlException.unsupported(variableName + " with id " + id));
+    }
+
+    /** Returns whether this is ALTER TABLE IF EXISTS of a table that {@code catalog} lacks. */
+    boolean skipsMissingTable(Catalog catalog) {
+        return statement instanceof SchemaStatement.AlterTable alter
+                && catalog.findTable(resolveTable(alter.name())) == null
+                && createDialect(event).isConditionalAlteration(event.text());
     }
 
     QualifiedName resolveTable(TableName name) {

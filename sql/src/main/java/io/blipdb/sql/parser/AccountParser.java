@@ -24,13 +24,16 @@ final class AccountParser {
 
     private AccountParser() {}
 
-    static CreateUser parseCreateUser(TokenCursor tokens) {
+    static CreateUser parseCreateUser(TokenCursor tokens, boolean orReplace) {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
         return new CreateUser(
                 tokens.parseList(_ -> parseSpecification(tokens, false)),
                 tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of(),
                 ifNotExists,
-                parseOptions(tokens));
+                parseOptions(tokens),
+                orReplace,
+                false,
+                null);
     }
 
     static AccountStatement parseAlterUser(TokenCursor tokens) {
@@ -82,8 +85,9 @@ final class AccountParser {
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {
-        if (RoleParser.isAtRoleList(tokens)) {
-            return RoleParser.parseRevoke(tokens);
+        boolean adminOptionOnly = tokens.acceptSequence("ADMIN", "OPTION", "FOR");
+        if (adminOptionOnly || RoleParser.isAtRoleList(tokens)) {
+            return RoleParser.parseRevoke(tokens, adminOptionOnly);
         }
         if (tokens.acceptSequence("IF", "EXISTS")) {
             throw SqlException.unsupported("REVOKE IF EXISTS");

@@ -12,6 +12,7 @@ public final class DefinitionEditor {
     private final String sql;
     private final ParserOptions options;
     private final TreeMap<Integer, String> insertionsByOffset = new TreeMap<>();
+    private final Map<Integer, Integer> replacedEndsByOffset = new TreeMap<>();
 
     public DefinitionEditor(String sql, ParserOptions options) {
         this.sql = sql;
@@ -37,6 +38,9 @@ public final class DefinitionEditor {
             text.append(expression, previousEnd, token.start());
             if (newName != null) {
                 text.append(SqlText.quoteIdentifier(newName));
+            } else if (expression.startsWith("||", token.start())) {
+                // Under PIPES_AS_CONCAT, the operator would be a concatenation.
+                text.append(" OR ");
             } else if (token.type() == TokenType.STRING && options.noBackslashEscapes()) {
                 text.append("'").append(token.getString().replace("'", "''")).append("'");
             } else {
@@ -86,9 +90,26 @@ public final class DefinitionEditor {
         }
     }
 
+    /** Replaces {@code oldName} with {@code newName} in DROP CONSTRAINT. */
+    public void renameDroppedConstraint(String oldName, String newName) {
+        for (TokenCursor tokens = openCursor(sql, options); !tokens.isAt(TokenType.END); tokens.advance()) {
+            if (tokens.acceptSequence("DROP", "CONSTRAINT")) {
+                tokens.acceptSequence("IF", "EXISTS");
+                Token name = tokens.peek();
+                if (name.isIdentifier() && name.name().equalsIgnoreCase(oldName)) {
+                    insertText(tokens, SqlText.quoteIdentifier(newName));
+                    replacedEndsByOffset.put(name.start(), name.end());
+                }
+            }
+        }
+    }
+
     public String formatStatement() {
         var text = new StringBuilder(sql);
-        insertionsByOffset.descendingMap().forEach((offset, insertion) -> text.insert(offset.intValue(), insertion));
+        insertionsByOffset
+                .descendingMap()
+                .forEach((offset, insertion) ->
+                        text.replace(offset, replacedEndsByOffset.getOrDefault(offset, offset), insertion));
         return text.toString();
     }
 

@@ -3,18 +3,14 @@ package io.blipdb.sql.parser;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
 import io.blipdb.sql.parser.TokenCursor.TextRange;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
-import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.SchemaStatement;
-import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
@@ -46,10 +42,7 @@ final class DefinitionTranslator {
     }
 
     String translateDefinitions() {
-        if (statement instanceof SchemaStatement.CreateView view) {
-            return dialect.isMariaDb() ? translateRepeatedLabels(view.query()) : sql;
-        }
-        if (!(statement instanceof SchemaStatement)) {
+        if (!(statement instanceof SchemaStatement) || statement instanceof SchemaStatement.CreateView) {
             return sql;
         }
         List<Integer> characterSetEnds = new ArrayList<>();
@@ -77,19 +70,6 @@ final class DefinitionTranslator {
         return applyEdits();
     }
 
-    /** Gives the items of a view's {@code query} that repeat a label the names that MariaDB generates. */
-    private String translateRepeatedLabels(Query query) {
-        List<SelectItem.SingleColumn> items =
-                ImmutableList.copyOf(Iterables.filter(query.getFirstItems(), SelectItem.SingleColumn.class));
-        List<String> labels = Lists.transform(items, SelectItem.SingleColumn::label);
-        List<String> names = ViewLabels.deriveNames(
-                labels, index -> items.get(index).hasGeneratedLabel(), ViewLabels.MARIADB_REPETITION_PREFIX);
-        ViewLabels.findRepeatedIndexes(labels, names)
-                .forEach(index -> insertText(
-                        getRange(items.get(index)).end(), " AS " + SqlText.quoteIdentifier(names.get(index))));
-        return applyEdits();
-    }
-
     /** Consumes the column. {@code isInList} is false for an action of ALTER TABLE without parentheses. */
     private void translateColumn(ParsedColumn parsed, TokenCursor tokens, boolean isInList) {
         ColumnDefinition column = parsed.column();
@@ -100,8 +80,13 @@ final class DefinitionTranslator {
             DataTypeParser.parseColumnType(tokens);
         }
         int typeEnd = nameEnd + tokens.getTextFrom(nameEnd, sql.length()).length();
+        List<String> constraints = new ArrayList<>();
         while (tokens.peek().start() < end) {
-            tokens.advance();
+            if (dialect.isMariaDb() && tokens.isAt("CHECK") && tokens.isAt(1, "(")) {
+                translateCheck(column.name(), tokens, constraints);
+            } else {
+                tokens.advance();
+            }
         }
         if (type.collation() == null && !type.binaryCollation() && needsCollation(type.characterSet())) {
             insertCollation(typeEnd);
@@ -122,17 +107,33 @@ final class DefinitionTranslator {
         String quotedName = SqlText.quoteIdentifier(column.name());
         if (type.name() == DataType.Name.JSON) {
             edits.add(new Edit(nameEnd, typeEnd, " LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin "));
-            if (column.generatedAs() == null
-                    && parsed.constraints().stream().noneMatch(CheckDefinition.class::isInstance)) {
+            if (parsed.constraints().stream().noneMatch(CheckDefinition.class::isInstance)) {
                 insertText(end, " CHECK (json_valid(" + quotedName + "))");
             }
         }
         if (reference != null) {
-            if (statement instanceof SchemaStatement.AlterTable alter
-                    && alter.actions().stream().anyMatch(AlterAction.Conditional.class::isInstance)) {
-                throw SqlException.unsupported("the REFERENCES of a column together with IF EXISTS or IF NOT EXISTS");
-            }
-            addForeignKey(getRange(reference), quotedName, tokens, isInList);
+            // Only MariaDB makes a foreign key of a column's REFERENCES.
+            TextRange range = getRange(reference);
+            constraints.add("FOREIGN KEY (%s) %s".formatted(quotedName, sql.substring(range.start(), range.end())));
+        }
+        constraints.forEach(constraint -> addConstraint(constraint, tokens, isInList));
+    }
+
+    /** Consumes the check of a column. One that uses another column is moved to {@code constraints}, those of the table. */
+    private void translateCheck(String columnName, TokenCursor tokens, List<String> constraints) {
+        int start = tokens.advance().start();
+        tokens.expect("(");
+        ExpressionNode condition = ExpressionParser.parseExpression(tokens);
+        int end = tokens.advance().end();
+        if (ExpressionNodes.containsMatch(
+                condition,
+                node -> node instanceof ExpressionNode.ColumnReference column
+                        && !column.name().equalsIgnoreCase(columnName))) {
+            edits.add(new Edit(start, end, ""));
+            constraints.add("CONSTRAINT %s %s"
+                    .formatted(
+                            SqlText.quoteIdentifier(SourceDialect.COLUMN_CHECK_PREFIX + columnName),
+                            sql.substring(start, end)));
         }
     }
 
@@ -184,18 +185,19 @@ final class DefinitionTranslator {
         }
     }
 
-    /** Only MariaDB makes a foreign key of a column's REFERENCES. {@code tokens} are at the end of the column. */
-    private void addForeignKey(TextRange reference, String quotedName, TokenCursor tokens, boolean isInList) {
+    /** Adds a constraint of the table after the column at whose end {@code tokens} are. */
+    private void addConstraint(String constraint, TokenCursor tokens, boolean isInList) {
+        if (statement instanceof SchemaStatement.AlterTable alter
+                && alter.actions().stream().anyMatch(AlterAction.Conditional.class::isInstance)) {
+            throw SqlException.unsupported(
+                    "a check of other columns or the REFERENCES of a column together with IF EXISTS or IF NOT EXISTS");
+        }
         if (tokens.accept("AFTER")) {
             tokens.advance();
         } else {
             tokens.accept("FIRST");
         }
-        insertText(
-                tokens.peek().start(),
-                ", %sFOREIGN KEY (%s) %s "
-                        .formatted(
-                                isInList ? "" : "ADD ", quotedName, sql.substring(reference.start(), reference.end())));
+        insertText(tokens.peek().start(), ", " + (isInList ? "" : "ADD ") + constraint + " ");
     }
 
     private boolean needsCollation(@Nullable String characterSetName) {

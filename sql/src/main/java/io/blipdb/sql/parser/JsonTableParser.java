@@ -21,8 +21,11 @@ final class JsonTableParser {
         String rowPath = parseText(tokens);
         List<JsonColumn> columns = parseColumns(tokens);
         tokens.expect(")");
-        tokens.accept("AS");
-        return new JsonTable(document, rowPath, columns, NameParser.parseIdentifier(tokens));
+        var alias = tokens.parseTracked(_ -> {
+            tokens.accept("AS");
+            return new TableReferenceParser.TableAlias(NameParser.parseIdentifier(tokens));
+        });
+        return new JsonTable(document, rowPath, columns, alias.name());
     }
 
     private static List<JsonColumn> parseColumns(TokenCursor tokens) {

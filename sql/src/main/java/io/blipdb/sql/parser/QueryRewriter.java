@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Ascii;
@@ -192,6 +193,31 @@ public final class QueryRewriter {
                 .forEach(table -> replaceRange(
                         getRange(table.name()),
                         table.alias() == null ? newName + " " + SqlText.quoteIdentifier(name) : newName));
+    }
+
+    /** Gives a new alias to each table called {@code alias} that has no database, and returns it. Columns stay unchanged. */
+    public String renameDerivedTables(String alias) {
+        String newAlias = generateName("derived_");
+        String clause = " AS " + SqlText.quoteIdentifier(newAlias);
+        TreeMap<Integer, TokenCursor.TextRange> aliasRangesByOffset = new TreeMap<>();
+        streamNodes(TableReferenceParser.TableAlias.class)
+                .filter(node -> node.name().equals(alias))
+                .map(this::getRange)
+                .forEach(range -> aliasRangesByOffset.put(range.start(), range));
+        streamTables(TableReference.NamedTable.class)
+                .filter(table -> alias.equals(
+                        requireNonNullElse(table.alias(), table.name().name())))
+                .forEach(table -> {
+                    boolean hasDatabase = table.name().database() != null || !isCommonTable(table.name());
+                    TokenCursor.TextRange range = getRange(table.name());
+                    if (hasDatabase && table.alias() != null) {
+                        aliasRangesByOffset.remove(aliasRangesByOffset.ceilingKey(range.end()));
+                    } else if (!hasDatabase && table.alias() == null) {
+                        replaceRange(range, SqlText.quoteIdentifier(alias) + clause);
+                    }
+                });
+        aliasRangesByOffset.values().forEach(range -> replaceRange(range, clause));
+        return newAlias;
     }
 
     /** Returns {@code prefix} with a number, such that the result is new and occurs nowhere in the text. */

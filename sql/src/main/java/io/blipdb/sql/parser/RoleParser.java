@@ -28,13 +28,16 @@ final class RoleParser {
                         || tokens.isAt(1, "FROM"));
     }
 
-    static AccountStatement parseCreateRole(TokenCursor tokens) {
+    static AccountStatement parseCreateRole(TokenCursor tokens, boolean orReplace) {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
         return new CreateUser(
                 tokens.parseList(_ -> new UserSpecification(AccountParser.parseUserName(tokens))),
                 List.of(),
                 ifNotExists,
-                new AccountOptions(null, null, true));
+                new AccountOptions(null, null, true),
+                orReplace,
+                true,
+                tokens.acceptSequence("WITH", "ADMIN") ? AccountParser.parseUserName(tokens) : null);
     }
 
     static AccountStatement parseGrant(TokenCursor tokens) {
@@ -42,8 +45,8 @@ final class RoleParser {
                 parseNames(tokens), parseNamesAfter(tokens, "TO"), tokens.acceptSequence("WITH", "ADMIN", "OPTION"));
     }
 
-    static AccountStatement parseRevoke(TokenCursor tokens) {
-        return new AccountStatement.RevokeRoles(parseNames(tokens), parseNamesAfter(tokens, "FROM"));
+    static AccountStatement parseRevoke(TokenCursor tokens, boolean adminOptionOnly) {
+        return new AccountStatement.RevokeRoles(parseNames(tokens), parseNamesAfter(tokens, "FROM"), adminOptionOnly);
     }
 
     static AccountStatement parseSetDefaultRole(TokenCursor tokens) {

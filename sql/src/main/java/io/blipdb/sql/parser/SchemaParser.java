@@ -71,7 +71,7 @@ final class SchemaParser {
             return parseCreateTable(tokens, orReplace);
         }
         if (orReplace) {
-            tokens.rejectUnsupported("CREATE OR REPLACE ", "DATABASE", "SCHEMA", "UNIQUE", "INDEX", "USER", "ROLE");
+            tokens.rejectUnsupported("CREATE OR REPLACE ", "DATABASE", "SCHEMA", "UNIQUE", "INDEX");
         }
         if (tokens.acceptAny("DATABASE", "SCHEMA")) {
             boolean ifNotExists = acceptIfNotExists(tokens);
@@ -84,10 +84,10 @@ final class SchemaParser {
             return parseCreateIndex(tokens);
         }
         if (tokens.accept("USER")) {
-            return AccountParser.parseCreateUser(tokens);
+            return AccountParser.parseCreateUser(tokens, orReplace);
         }
         if (tokens.accept("ROLE")) {
-            return RoleParser.parseCreateRole(tokens);
+            return RoleParser.parseCreateRole(tokens, orReplace);
         }
         return parseView(tokens, orReplace ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
     }
@@ -134,7 +134,8 @@ final class SchemaParser {
         return switch (object) {
             case "DATABASE", "SCHEMA" -> new DropDatabase(NameParser.parseDatabaseName(tokens), ifExists);
             case "USER", "ROLE" ->
-                new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
+                new AccountStatement.DropUser(
+                        tokens.parseList(AccountParser::parseUserName), ifExists, object.equals("ROLE"));
             case "VIEW" -> new DropView(parseDroppedNames(tokens), ifExists);
             default -> new DropTable(parseDroppedNames(tokens), temporary, ifExists);
         };

@@ -19,6 +19,9 @@ public record SourceDialect(
         boolean hasExplicitTimestampDefaults,
         @Nullable String quotedInvoker,
         boolean isForMariaDb) {
+    /** Precedes a column's name in the name of a table check that stands for MariaDB's check of that column. */
+    public static final String COLUMN_CHECK_PREFIX = "column:";
+
     /** Returns BlipDB's own dialect, for a MariaDB that calls BlipDB's default collation {@code collationName}. */
     public static SourceDialect ofOwnStatements(ParserOptions options, String collationName) {
         return new SourceDialect(
@@ -27,9 +30,18 @@ public record SourceDialect(
 
     /** Returns a statement that spells out what {@code text} meant on that server, or throws. */
     public String translateStatement(byte[] text) {
+        return new DefinitionTranslator(createTokenTranslator(text).translateTokens(), this).translateDefinitions();
+    }
+
+    /** Returns whether {@code text} is ALTER TABLE IF EXISTS. Its translation lacks that condition. */
+    public boolean isConditionalAlteration(byte[] text) {
+        return createTokenTranslator(text).isConditionalAlteration();
+    }
+
+    private TokenTranslator createTokenTranslator(byte[] text) {
         String sql = clientCharacterSet == CharacterSet.LATIN1
                 ? clientCharacterSet.decode(text)
                 : SqlText.decode(text, 0, text.length);
-        return new DefinitionTranslator(new TokenTranslator(sql, this).translateTokens(), this).translateDefinitions();
+        return new TokenTranslator(sql, this);
     }
 }

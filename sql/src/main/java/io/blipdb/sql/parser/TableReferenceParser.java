@@ -121,8 +121,7 @@ final class TableReferenceParser {
         if (tokens.isAt("(")) {
             return completeFactor(tokens, parseGroup(tokens));
         }
-        return new NamedTable(
-                parseUnpartitionedTable(tokens), NameParser.parseTableAlias(tokens), parseIndexHints(tokens));
+        return new NamedTable(parseUnpartitionedTable(tokens), parseAlias(tokens), parseIndexHints(tokens));
     }
 
     private static TableReference completeFactor(TokenCursor tokens, Group group) {
@@ -155,11 +154,22 @@ final class TableReferenceParser {
     }
 
     private static DerivedTable parseDerivedTable(TokenCursor tokens, Query query, boolean lateral) {
-        String alias = NameParser.parseTableAlias(tokens);
+        String alias = parseAlias(tokens);
         if (alias == null) {
             throw new SqlException(ErrorCode.DERIVED_MUST_HAVE_ALIAS);
         }
         return new DerivedTable(query, alias, NameParser.parseOptionalIdentifierList(tokens), lateral);
+    }
+
+    /** The node under which the range of {@code [AS] name} is tracked. */
+    record TableAlias(String name) {}
+
+    static @Nullable String parseAlias(TokenCursor tokens) {
+        int start = tokens.peek().start();
+        String alias = NameParser.parseTableAlias(tokens);
+        return alias == null
+                ? null
+                : tokens.recordRange(new TableAlias(alias), start).name();
     }
 
     private static List<IndexHint> parseIndexHints(TokenCursor tokens) {

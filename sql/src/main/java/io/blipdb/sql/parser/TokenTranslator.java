@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The part of {@link SourceDialect#translateStatement} that needs no syntax tree. It also removes comments. */
@@ -24,7 +25,7 @@ final class TokenTranslator {
             "(?i)(?<=/\\*!800\\d\\d )((DEFAULT )?ENCRYPTION='N'|(?<=80000 )INVISIBLE|NOT ENFORCED|SRID \\d+) \\*/");
 
     private static final Pattern COMPRESSIBLE_TYPE =
-            Pattern.compile("(?i)(TINY|MEDIUM|LONG)?(TEXT|BLOB)|VAR(CHAR|BINARY)");
+            Pattern.compile("(?i)(TINY|MEDIUM|LONG)?(TEXT|BLOB)|VAR(CHAR|BINARY)|JSON");
 
     private final SourceDialect dialect;
     private final List<Lexeme> lexemes = new ArrayList<>();
@@ -49,9 +50,26 @@ final class TokenTranslator {
             lexemes.add(
                     new Lexeme(type, skipped.isBlank() ? skipped : " ", sql.substring(lexer.getStart(), previousEnd)));
         }
+        if (dialect.isMariaDb()) {
+            removeStatementSettings();
+            // Without IGNORE, a row that the source has deleted or adjusted fails the statement.
+            while (matchesAt(0, "ALTER", "ONLINE") || matchesAt(0, "ALTER", "IGNORE")) {
+                removeLexemes(1, 1);
+            }
+        }
+    }
+
+    boolean isConditionalAlteration() {
+        return matchesAt(0, "ALTER", "TABLE", "IF", "EXISTS");
     }
 
     String translateTokens() {
+        if (isConditionalAlteration()) {
+            removeLexemes(2, 2);
+        }
+        if (dialect.isMariaDb()) {
+            removeLockTimeouts();
+        }
         boolean isAccountStatement = matchesAt(0, "GRANT")
                 || matchesAt(0, "REVOKE")
                 || matchesAt(0, "SET")
@@ -85,14 +103,69 @@ final class TokenTranslator {
         return text.toString();
     }
 
-    /** The attribute follows a column's name and type. In {@code CHANGE text compressed}, both words are names. */
+    /** The event has the values of SET STATEMENT, but the source has parsed the text in the session's SQL mode. */
+    private void removeStatementSettings() {
+        if (!matchesAt(0, "SET", "STATEMENT")) {
+            return;
+        }
+        int index = 2;
+        for (; index < lexemes.size() - 1 && !matchesAt(index, "FOR"); index++) {
+            if (Ascii.toLowerCase(lexemes.get(index).text()).contains("sql_mode")) {
+                throw SqlException.unsupported("SET STATEMENT with sql_mode");
+            }
+        }
+        removeLexemes(0, index + 1);
+    }
+
+    /** WAIT and NOWAIT follow the name of an existing table, or the columns of CREATE INDEX. */
+    private void removeLockTimeouts() {
+        boolean isRename = matchesAt(0, "RENAME", "TABLE") || matchesAt(0, "RENAME", "TABLES");
+        if (isRename || matchesAt(0, "ALTER", "TABLE") || matchesAt(0, "TRUNCATE", "TABLE")) {
+            removeLockTimeout(skipTableName(2));
+        } else if (matchesAt(0, "TRUNCATE")) {
+            removeLockTimeout(skipTableName(1));
+        }
+        boolean createsIndex = matchesAt(0, "CREATE", "INDEX") || matchesAt(0, "CREATE", "UNIQUE", "INDEX");
+        for (int index = 0; index < lexemes.size(); index++) {
+            if ((isRename && matchesAt(index, ",")) || (matchesAt(0, "DROP", "INDEX") && matchesAt(index, "ON"))) {
+                removeLockTimeout(skipTableName(index + 1));
+            } else if (createsIndex && matchesAt(index, ")")) {
+                removeLockTimeout(index + 1);
+            }
+        }
+    }
+
+    private int skipTableName(int index) {
+        return index + (matchesAt(index + 1, ".") ? 3 : 1);
+    }
+
+    private void removeLockTimeout(int index) {
+        if (matchesAt(index, "NOWAIT")) {
+            removeLexemes(index, 1);
+        } else if (matchesAt(index, "WAIT") && index + 1 < lexemes.size()) {
+            removeLexemes(index, 2);
+        }
+    }
+
+    /** The attribute follows a column's type or another attribute. In {@code CHANGE text compressed}, both words are names. */
     private boolean isCompressionAttribute(int index) {
         int typeIndex = index - (matchesAt(index - 1, ")") ? 4 : 1);
         return matchesAt(index, "COMPRESSED")
                 && (matchesAt(1, "TABLE") || matchesAt(1, "OR", "REPLACE", "TABLE"))
                 && typeIndex > 0
-                && COMPRESSIBLE_TYPE.matcher(lexemes.get(typeIndex).text()).matches()
-                && Stream.of("CHANGE", "COLUMN", "EXISTS").noneMatch(keyword -> matchesAt(typeIndex - 1, keyword));
+                && (endsColumnAttribute(index - 1)
+                        || (COMPRESSIBLE_TYPE
+                                        .matcher(lexemes.get(typeIndex).text())
+                                        .matches()
+                                && !isChangedColumnName(typeIndex)));
+    }
+
+    /** Recognizes only the attributes that no name can follow. */
+    private boolean endsColumnAttribute(int index) {
+        return matchesAt(index, "NULL")
+                || lexemes.get(index).type() == TokenType.STRING
+                || matchesAt(index - 1, "COLLATE")
+                || matchesAt(index - 2, "CHARACTER", "SET");
     }
 
     private void removeCompressionAttribute(int index) {
@@ -118,6 +191,8 @@ final class TokenTranslator {
             replaceText(lexemes.size() - 2, " IDENTIFIED BY PASSWORD ");
         } else if (matchesAt(0, "SET", "DEFAULT", "ROLE", "'NONE'")) {
             replaceText(3, "NONE");
+        } else if (createsRoleWithoutAdmin() && dialect.quotedInvoker() != null) {
+            lexemes.add(new Lexeme(TokenType.WORD, " ", "WITH ADMIN " + dialect.quotedInvoker()));
         }
         for (int index = 0; index < lexemes.size(); index++) {
             if ((matchesAt(index, "USING") || matchesAt(index, "AS"))
@@ -127,8 +202,17 @@ final class TokenTranslator {
                 replaceText(index + 1, "");
                 replaceText(index + 2, " ");
                 replaceText(index + 4, " ");
+            } else if ((matchesAt(index - 2, "IDENTIFIED", "VIA") || matchesAt(index - 2, "IDENTIFIED", "WITH"))
+                    && !matchesAt(index + 1, "USING")
+                    && !matchesAt(index + 1, "AS")) {
+                replaceText(index, lexemes.get(index).text() + " BY '' ");
             }
         }
+    }
+
+    private boolean createsRoleWithoutAdmin() {
+        return (matchesAt(0, "CREATE", "ROLE") || matchesAt(0, "CREATE", "OR", "REPLACE", "ROLE"))
+                && IntStream.range(0, lexemes.size()).noneMatch(index -> matchesAt(index, "WITH", "ADMIN"));
     }
 
     private boolean namesDefaultCollation(int index) {
@@ -137,7 +221,13 @@ final class TokenTranslator {
     }
 
     private boolean requiresInstantAlgorithm(int index) {
-        return matchesAt(index - 2, "ALGORITHM", "=", "INSTANT") || matchesAt(index - 1, "ALGORITHM", "INSTANT");
+        boolean isOption = matchesAt(index - 2, "ALGORITHM", "=")
+                || (matchesAt(index - 1, "ALGORITHM") && !isChangedColumnName(index - 1));
+        return isOption && (matchesAt(index, "INSTANT") || matchesAt(index, "NOCOPY"));
+    }
+
+    private boolean isChangedColumnName(int index) {
+        return Stream.of("CHANGE", "COLUMN", "EXISTS").anyMatch(keyword -> matchesAt(index - 1, keyword));
     }
 
     /** A default, or a literal with an introducer, can become bytes, which are not those of UTF-8 for every client. */
@@ -201,6 +291,14 @@ final class TokenTranslator {
     private void replaceText(int index, String text) {
         Lexeme lexeme = lexemes.get(index);
         lexemes.set(index, new Lexeme(lexeme.type(), lexeme.separator(), text));
+    }
+
+    private void removeLexemes(int index, int count) {
+        lexemes.subList(index, index + count).clear();
+        if (index > 0 && index < lexemes.size()) {
+            Lexeme next = lexemes.get(index);
+            lexemes.set(index, new Lexeme(next.type(), " ", next.text()));
+        }
     }
 
     private static String formatHexadecimal(byte[] bytes) {

@@ -11,7 +11,7 @@ public final class ViewLabels {
     /** The prefix for an invalid label, and in MySQL also for a repeated one. */
     public static final String NAME_PREFIX = "Name_exp_";
 
-    static final String MARIADB_REPETITION_PREFIX = "My_exp_";
+    public static final String MARIADB_REPETITION_PREFIX = "My_exp_";
 
     private ViewLabels() {}
 

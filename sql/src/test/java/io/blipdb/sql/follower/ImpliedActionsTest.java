@@ -24,6 +24,14 @@ class ImpliedActionsTest {
                 .isTrue();
     }
 
+    @Test
+    void ownerOfACheckOfAnEarlierReleaseIsUnknownUnlessItValidatesJson() {
+        assertThat(ImpliedActions.hasUnknownOwner(decodeLegacyCheck("(price > 0)")))
+                .isTrue();
+        assertThat(ImpliedActions.hasUnknownOwner(decodeLegacyCheck("(json_valid(`details`))")))
+                .isFalse();
+    }
+
     /** Decodes a record of release 0.2.0, which has no {@code explicitlyNamed}. */
     private static CheckConstraint decodeLegacyCheck(String expression) {
         String encoded = """

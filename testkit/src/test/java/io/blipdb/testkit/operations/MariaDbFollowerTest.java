@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MariaDbFollowerTest {
     private static final String PASSWORD = "secret";
     private static final String QUERY = "SELECT id FROM shop.seat";
+    private static final int CHECK_VIOLATION = 3819;
+    private static final int MARIADB_CHECK_VIOLATION = 4025;
 
     @AutoClose
     private static FollowedSource followed;
@@ -124,10 +126,15 @@ class MariaDbFollowerTest {
     @ValueSource(
             strings = {
                 "REVOKE sales FROM seller@localhost; GRANT sales TO seller@localhost",
-                "DROP USER IF EXISTS sales"
+                "DROP USER IF EXISTS sales",
+                "DROP ROLE sales; CREATE ROLE sales; GRANT SELECT ON shop.* TO sales; GRANT sales TO seller@localhost",
+                "REVOKE ALL PRIVILEGES, GRANT OPTION FROM seller@localhost; GRANT sales TO seller@localhost",
+                "REVOKE ADMIN OPTION FOR sales FROM seller@localhost",
+                "REVOKE sales FROM seller@localhost",
+                "REVOKE sales FROM seller@localhost; SET DEFAULT ROLE NONE FOR seller@localhost; GRANT sales TO seller@localhost",
+                "CREATE OR REPLACE ROLE sales; GRANT SELECT ON shop.* TO sales"
             })
-    @ExpectedFailure(issue = "follower_loses_role", message = "the client's error.*but was: 1142")
-    void defaultRoleStaysActive(String script) throws Exception {
+    void defaultRoleIsActiveIfItIsOnTheSource(String script) throws Exception {
         followScript("""
                 CREATE ROLE sales;
                 GRANT SELECT ON shop.* TO sales;
@@ -192,8 +199,14 @@ class MariaDbFollowerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"JSON_SET('{}', '$.seat', details)", "JSON_OBJECT('seat', details)"})
-    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the nested type.*STRING")
+    @ValueSource(
+            strings = {
+                "JSON_SET('{}', '$.seat', details)",
+                "JSON_OBJECT('seat', details)",
+                "JSON_OBJECTAGG('seat', details)",
+                "JSON_OBJECT('seat', IFNULL(MAX(details), JSON_ARRAY()))",
+                "JSON_OBJECT('seat', (SELECT * FROM (TABLE shop.sale UNION TABLE shop.sale) united))"
+            })
     void jsonColumnIsNestedAsADocument(String expression) throws Exception {
         followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('{}')");
 
@@ -205,12 +218,99 @@ class MariaDbFollowerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"LONGTEXT COLLATE utf8mb4_bin", "JSON CHECK (details <> '')"})
+    void textWithoutAJsonCheckIsNestedAsAString(String type) throws Exception {
+        followScript("CREATE TABLE shop.sale (details %s); INSERT INTO shop.sale VALUES ('{}')".formatted(type));
+
+        assertEqualRows("SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
+    void jsonColumnIsNestedAsADocumentInAGeneratedColumn() throws Exception {
+        followScript(
+                "CREATE TABLE shop.sale (details JSON, list TEXT AS (JSON_ARRAY(details))); INSERT INTO shop.sale (details) VALUES ('{}')");
+
+        assertEqualRows("SELECT list FROM shop.sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT shop.seat.id FROM (SELECT 5 id) seat",
+                "SELECT shop.seat.id * 100 + seat.id * 10 + id FROM (SELECT 5 id) AS seat ORDER BY seat.id",
+                "SELECT seat.* FROM (SELECT 5 id) seat WHERE seat.id > shop.seat.id",
+                "WITH seat AS (SELECT 5 id) SELECT shop.seat.id + seat.id FROM seat",
+                "SELECT shop.seat.id + seat.id FROM JSON_TABLE('5', '$' COLUMNS (id INT PATH '$')) seat"
+            })
+    void columnWithADatabaseInAViewSkipsADerivedTable(String subquery) throws Exception {
+        followScript("USE shop; INSERT INTO seat VALUES (1); CREATE VIEW report AS SELECT (%s) AS id FROM seat"
+                .formatted(subquery));
+
+        assertEqualRows("SELECT id FROM shop.report");
+    }
+
+    @Test
+    void labelThatRepeatsAColumnOfAWildcardIsFollowed() throws Exception {
+        followScript(
+                "USE shop; INSERT INTO seat VALUES (1); CREATE VIEW pair AS SELECT *, 'id' FROM seat; CREATE VIEW report AS SELECT My_exp_id FROM pair");
+
+        assertEqualRows("SELECT My_exp_id FROM shop.report");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD computed VARCHAR(9) AS (LPAD(id, 5, 0)) STORED",
+                "ADD ends_on DATE, ADD computed DATE AS (IFNULL(ends_on, '9999-12-31')) STORED",
+                "ADD computed TEXT AS (IF(id > 1, id, 'none')) STORED"
+            })
+    void storedColumnThatMixesTypesIsFollowed(String clause) throws Exception {
+        followScript("INSERT INTO shop.seat VALUES (1), (2); ALTER TABLE shop.seat " + clause);
+
+        assertEqualRows("SELECT computed FROM shop.seat ORDER BY id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MODIFY cost BIGINT",
+                "MODIFY price BIGINT",
+                "MODIFY price INT CHECK (price >= cost)",
+                "DROP price, ADD total INT",
+                "RENAME COLUMN cost TO fee",
+                "RENAME COLUMN price TO total; ALTER TABLE sale MODIFY total INT"
+            })
+    void checkThatUsesAnotherColumnBelongsToItsColumn(String clause) throws Exception {
+        followScript(
+                "GRANT INSERT ON shop.* TO seller@localhost; USE shop; CREATE TABLE sale (cost INT, price INT CHECK (price > cost)); ALTER TABLE sale "
+                        + clause);
+
+        assertEqualErrorCodes(PASSWORD, "INSERT INTO shop.sale VALUES (1, 1)");
+    }
+
+    @Test
+    void alterationThatHasDeletedRowsStopsReplication() throws Exception {
+        followScript("CREATE TABLE shop.sale (price INT); INSERT INTO shop.sale VALUES (1), (1)");
+        followed.getSource().executeSql("ALTER IGNORE TABLE shop.sale ADD UNIQUE (price)");
+
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd())).contains("Duplicate entry");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE USER IF NOT EXISTS sales", "GRANT USAGE ON *.* TO sales@'%' IDENTIFIED BY 'x'"})
+    void userWithTheNameOfARoleStopsReplication(String sql) throws Exception {
+        followed.getSource().executeSql("CREATE ROLE sales; " + sql + "; DROP USER sales");
+
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd())).contains("a user and a role");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "CREATE TABLE sale (cost INT, CHECK (cost > 0)); ALTER TABLE sale DROP cost, ADD price INT, ADD CHECK (price > 0); ALTER TABLE sale DROP CONSTRAINT IF EXISTS CONSTRAINT_1",
                 "CREATE TABLE draft (price INT, CONSTRAINT draft_chk_1 CHECK (price > 0)); RENAME TABLE draft TO sale; ALTER TABLE sale DROP CONSTRAINT IF EXISTS draft_chk_1"
             })
-    @ExpectedFailure(issue = "follower_keeps_dropped_check", message = "the client's error.*but was: 3819")
     void droppedCheckWithAGeneratedNameRefusesNoRow(String script) throws Exception {
         followScript("GRANT INSERT ON shop.* TO seller@localhost; USE shop; " + script);
 
@@ -235,13 +335,20 @@ class MariaDbFollowerTest {
                 "CREATE OR REPLACE USER seller@localhost",
                 "CREATE ROLE sales; GRANT sales TO seller@localhost WITH ADMIN OPTION; REVOKE ADMIN OPTION FOR sales FROM seller@localhost",
                 "CREATE ROLE sales WITH ADMIN seller@localhost",
-                "ALTER USER seller@localhost PASSWORD EXPIRE",
-                "GRANT BINLOG ADMIN ON *.* TO seller@localhost",
                 "ALTER USER seller@localhost IDENTIFIED VIA mysql_native_password"
             })
-    @ExpectedFailure(issue = "follower_stops_at_account_statements", message = "the follower's error.*support")
     void accountStatementIsFollowed(String script) throws Exception {
-        followScript(script);
+        followScript("GRANT SELECT ON shop.* TO seller@localhost; " + script);
+
+        assertEqualErrorCodes("", QUERY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"ALTER USER seller@localhost PASSWORD EXPIRE", "GRANT BINLOG ADMIN ON *.* TO seller@localhost"})
+    @ExpectedFailure(issue = "follower_stops_at_account_statements", message = "the follower's error.*support")
+    void passwordExpiryOrPrivilegeOfMariaDbIsFollowed(String sql) throws Exception {
+        followScript(sql);
     }
 
     @ParameterizedTest
@@ -253,15 +360,35 @@ class MariaDbFollowerTest {
                 "ALTER TABLE shop.seat ADD price INT, ALGORITHM = NOCOPY",
                 "ALTER TABLE shop.seat ADD note TEXT NOT NULL COMPRESSED",
                 "DROP VIEW IF EXISTS shop.seat",
+                "ALTER TABLE IF EXISTS shop.missing ADD price INT",
+                "ALTER IGNORE TABLE shop.seat NOWAIT ADD UNIQUE (id)",
+                "SET STATEMENT lock_wait_timeout = 60 FOR ALTER TABLE shop.seat ADD details JSON COMPRESSED",
+                "USE shop; CREATE INDEX by_id ON seat (id) WAIT 60; DROP INDEX by_id ON seat WAIT 60; TRUNCATE seat WAIT 60; RENAME TABLE seat WAIT 60 TO wait",
                 "ALTER TABLE shop.seat ADD CHECK (id = 1 || id = 2); SET sql_mode = 'PIPES_AS_CONCAT'; ALTER TABLE shop.seat RENAME COLUMN id TO code",
                 "CREATE TABLE shop.sale (cost INT, price INT CHECK (price > cost))"
             })
-    @ExpectedFailure(
-            issue = "follower_stops_at_mariadb_syntax",
-            message =
-                    "the follower's error.*(syntax is not supported|references other column|is not VIEW|as concatenation)")
     void syntaxOfMariaDbIsFollowed(String sql) throws Exception {
         followScript(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME TABLE IF EXISTS shop.seat TO shop.sale",
+                "CREATE OR REPLACE INDEX by_id ON shop.seat (id)",
+                "CREATE OR REPLACE DATABASE shop"
+            })
+    @ExpectedFailure(issue = "follower_stops_at_mariadb_syntax", message = "the follower's error.*support")
+    void conditionalRenameOrReplacementIsFollowed(String sql) throws Exception {
+        followScript(sql);
+    }
+
+    private void assertEqualRows(String query) throws SQLException {
+        try (Connection source = followed.getSource().openConnection()) {
+            assertThat(executeSql(followed.getNode(), query))
+                    .as("the follower's rows")
+                    .isEqualTo(executeSql(source, query));
+        }
     }
 
     private void followScript(String script) throws Exception {
@@ -287,7 +414,11 @@ class MariaDbFollowerTest {
             executeSql(connection, sql);
             return 0;
         } catch (SQLException error) {
-            return error.getErrorCode() == 0 ? -1 : error.getErrorCode();
+            return switch (error.getErrorCode()) {
+                case 0 -> -1;
+                case MARIADB_CHECK_VIOLATION -> CHECK_VIOLATION;
+                default -> error.getErrorCode();
+            };
         }
     }
 }

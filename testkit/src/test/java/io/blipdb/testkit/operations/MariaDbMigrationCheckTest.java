@@ -19,7 +19,8 @@ class MariaDbMigrationCheckTest {
                     CREATE DATABASE shop;
                     CREATE TABLE shop.pass (`owner's` BINARY(4) DEFAULT 0xFF275C80 COMMENT ' COMPRESSED*/');
                     CREATE TABLE shop.mail (body TEXT COMPRESSED);
-                    CREATE TABLE shop.sale (document JSON);
+                    CREATE TABLE shop.cart (document JSON);
+                    CREATE TABLE shop.sale (document TEXT CHECK (JSON_VALID(document)));
                     CREATE VIEW shop.label AS SELECT 'json_value(' AS json_text;
                     CREATE VIEW shop.flag AS SELECT JSON_VALUE('{"paid": true}', '$.paid') AS paid""");
             List<String> findings = new CopyOnWriteArrayList<>();

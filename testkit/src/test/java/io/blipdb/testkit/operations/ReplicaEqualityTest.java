@@ -2,6 +2,7 @@ package io.blipdb.testkit.operations;
 
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.server.local.LocalCluster;
@@ -28,6 +29,10 @@ class ReplicaEqualityTest {
             "CREATE TABLE %1$s (v VARCHAR(2) PRIMARY KEY) CHARSET utf8mb4; INSERT INTO %1$s VALUES ('a'), ('a ')",
             "CREATE TABLE %1$s (id INT); INSERT INTO %1$s VALUES (1); ALTER TABLE %1$s ADD a INT /*M! DEFAULT 6 */, ADD b INT /*!80000 DEFAULT 7 */",
             "CREATE TABLE %s (id INT REFERENCES missing (id))",
+            "CREATE TABLE %1$s (id INT); INSERT INTO %1$s VALUES (1); ALTER TABLE %1$s ADD n INT AS (id / 3 * 3 = id) STORED",
+            "CREATE TABLE %1$s (s CHAR(9)); ALTER TABLE %1$s ADD v VARCHAR(9) AS (UPPER(s)) STORED",
+            "CREATE TABLE %1$s (d DATE); ALTER TABLE %1$s ADD n INT AS (EXTRACT(WEEK FROM d)) STORED",
+            "CREATE TABLE %1$s (u INT UNSIGNED, n INT AS (u - 1)); ALTER TABLE %1$s ADD KEY (n)",
             "CREATE TABLE %1$s (s TEXT); INSERT INTO %1$s VALUES ('2.5'); ALTER TABLE %1$s ADD n INT AS (JSON_EXTRACT(s, '$')) STORED",
             "CREATE TABLE %1$s (s TEXT); INSERT INTO %1$s VALUES ('[true]'); ALTER TABLE %1$s ADD v CHAR(9) AS (JSON_VALUE(s, '$[0]')) STORED",
             "CREATE TABLE %1$s (s VARCHAR(9), n INT AS (s = 'A') STORED); INSERT INTO %1$s (s) VALUES ('a'); ALTER TABLE %1$s MODIFY s VARCHAR(9) COLLATE utf8mb4_bin",
@@ -45,6 +50,7 @@ class ReplicaEqualityTest {
             "DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s (id INT)",
             "SET @n = 5; PREPARE creation FROM 'CREATE TABLE %s (n INT) SELECT ? AS n'; EXECUTE creation USING @n",
             "CREATE TABLE %s (s CHAR(1)) SELECT 'a' AS s",
+            "CREATE TABLE %s (s CHAR(9), v VARCHAR(9) AS (UPPER(RTRIM(s))) STORED, w VARCHAR(9) AS (UPPER(s)))",
             "CREATE TABLE %1$s (n INT AUTO_INCREMENT PRIMARY KEY) SELECT 1 AS v UNION SELECT 2; INSERT INTO %1$s (v) VALUES (3)",
             "CREATE TABLE %1$s SELECT 1 AS v FROM DUAL WHERE FALSE; INSERT INTO %1$s VALUES (3)",
             "CREATE DATABASE %1$s /*!80016 DEFAULT ENCRYPTION='N' */; CREATE TABLE %1$s (id INT, KEY (id) /*!80000 INVISIBLE */); ALTER TABLE %1$s DROP KEY id",
@@ -79,6 +85,11 @@ class ReplicaEqualityTest {
                                 .formatted(SourceServer.PASSWORD, product));
                 startAtLogEnd();
                 Operator.executeScript(source, "CREATE DATABASE shop; USE shop");
+                if (product == Product.MARIADB) {
+                    assertThatThrownBy(() ->
+                                    executeSql(source, "CREATE TABLE padded (s CHAR(9), v TEXT AS (UPPER(s)) STORED)"))
+                            .hasMessageContaining("PAD_CHAR_TO_FULL_LENGTH");
+                }
                 for (int index = 0; index < ACCEPTED_SCRIPTS.size(); index++) {
                     String table = "accepted" + index;
                     String script = ACCEPTED_SCRIPTS.get(index).formatted(table);

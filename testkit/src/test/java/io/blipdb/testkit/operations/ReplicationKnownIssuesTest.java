@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which replication from or to a real server stops at valid input. */
@@ -62,8 +61,6 @@ class ReplicationKnownIssuesTest {
     @ValueSource(
             strings = {
                 "ADD half DECIMAL(9, 2) AS (id / 2) STORED",
-                "ADD padded_id VARCHAR(9) AS (LPAD(id, 5, 0)) STORED",
-                "ADD ends_on DATE, ADD end_key DATE AS (IFNULL(ends_on, '9999-12-31')) STORED",
                 "MODIFY code VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin"
             })
     @ExpectedFailure(
@@ -139,33 +136,28 @@ class ReplicationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "followed_view_gets_other_label", message = "the follower's error.*My_exp_id")
-    void labelThatRepeatsAColumnOfAWildcardIsFollowed() throws Exception {
-        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
-            followed.getSource().executeSql("""
-                    CREATE DATABASE shop;
-                    USE shop;
-                    CREATE TABLE seat (id INT PRIMARY KEY);
-                    CREATE VIEW pair AS SELECT *, 'id' FROM seat;
-                    CREATE VIEW report AS SELECT My_exp_id FROM pair""");
-
-            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
-                    .as("the follower's error")
-                    .isEmpty();
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {
-                "MYSQL | CREATE TABLE seat (price INT, CHECK (price > 0)); CREATE TABLE sale (price INT, CHECK (price > 0))",
-                "MARIADB | CREATE TABLE seat (price INT CHECK (price > 0)); ALTER TABLE seat RENAME COLUMN price TO cost; ALTER TABLE seat ADD CHECK (cost < 9)"
-            })
     @ExpectedFailure(
             issue = "replica_of_follower_gets_other_checks",
             message = "(?i)the replica's error.*Duplicate check constraint name")
-    void replicaOfAFollowerAppliesChecks(Product product, String script) throws Exception {
+    void mySqlReplicaOfAFollowerAppliesChecks() throws Exception {
+        assertReplicaOfAFollowerApplies(
+                Product.MYSQL,
+                "CREATE TABLE seat (price INT, CHECK (price > 0)); CREATE TABLE sale (price INT, CHECK (price > 0))");
+    }
+
+    /** The counterpart of the open bug. The last statement copies the table, and so evaluates the replica's checks. */
+    @Test
+    void mariaDbReplicaOfAFollowerAppliesChecks() throws Exception {
+        assertReplicaOfAFollowerApplies(Product.MARIADB, """
+                CREATE TABLE seat (price INT CHECK (price > 0));
+                ALTER TABLE seat RENAME COLUMN price TO cost;
+                ALTER TABLE seat ADD CHECK (cost < 9);
+                ALTER TABLE seat MODIFY cost INT;
+                INSERT INTO seat VALUES (0);
+                ALTER TABLE seat ADD CHECK (cost < 8)""");
+    }
+
+    private void assertReplicaOfAFollowerApplies(Product product, String script) throws Exception {
         try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC");
                 var replica = new SourceServer(
                         product, directory.resolve("replica"), "--loose-replica-parallel-workers=0", "--server-id=77");
@@ -188,47 +180,6 @@ class ReplicationKnownIssuesTest {
 
             assertReplicaReaches(replica, executeSql(connection, "SHOW BINARY LOG STATUS"));
         }
-    }
-
-    @Test
-    @ExpectedFailure(issue = "followed_view_reads_derived_table", message = "the view's rows")
-    void columnWithADatabaseInAFollowedViewSkipsADerivedTable() throws Exception {
-        try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
-            followed.getSource().executeSql("""
-                    CREATE DATABASE shop;
-                    USE shop;
-                    CREATE TABLE seat (id INT PRIMARY KEY);
-                    INSERT INTO seat VALUES (1);
-                    CREATE VIEW report AS SELECT (SELECT shop.seat.id FROM (SELECT 5 id) seat) AS id FROM seat""");
-            assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
-                    .isEmpty();
-
-            assertThat(executeSql(followed.getNode(), "SELECT id FROM shop.report"))
-                    .as("the view's rows")
-                    .containsExactly("1");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "code CHAR(9), upper_code VARCHAR(9) AS (UPPER(code)) STORED",
-                "sold_on DATE, week_number INT AS (EXTRACT(WEEK FROM sold_on)) STORED"
-            })
-    @ExpectedFailure(
-            issue = "mariadb_replica_stops_at_stored_column",
-            message = "the replica's error.*GENERATED ALWAYS")
-    void mariaDbReplicaAppliesAnAcceptedStoredColumn(String columns) throws Exception {
-        assertReplicaApplies(Product.MARIADB, "CREATE TABLE seat (id INT PRIMARY KEY, " + columns + ")");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "mariadb_replica_compares_rounded_quotient", message = "the replica's rows")
-    void storedComparisonOfAQuotientIsEqualOnAMariaDbReplica() throws Exception {
-        assertReplicaApplies(Product.MARIADB, """
-                CREATE TABLE seat (id INT PRIMARY KEY);
-                INSERT INTO seat VALUES (1);
-                ALTER TABLE seat ADD is_exact INT AS (id / 3 * 3 = id) STORED""", "SELECT is_exact FROM shop.seat");
     }
 
     private void assertReplicaApplies(String script) throws Exception {

@@ -21,19 +21,19 @@ import java.util.stream.Stream;
  */
 final class CommonSignatures {
     private static final String INTEGER = "[iukn]";
-    private static final String EXACT = "[iukdDn]";
-    private static final String NUMBER = "[iukdDfn]";
+    private static final String EXACT = "[iukdDqn]";
+    private static final String NUMBER = "[iukdDqfn]";
     private static final String TEXT = "[sSlLzen]";
     private static final String DATE = "[tmn]";
 
     /** The values that both servers convert to the same text. */
     private static final String PRINTABLE = "[sSlLzeniukdtm]";
 
-    /** Text needs the collation of a column, because the connection's differs. */
-    private static final String COMPARABLE = NUMBER + "+|(?=.*[se])" + TEXT + "+|(?=.*[tm])[tmLn]+|[bn]+";
+    /** Text needs the collation of a column, because the connection's differs. MariaDB rounds a compared quotient. */
+    private static final String COMPARABLE = "[iukdDfn]+|(?=.*[se])" + TEXT + "+|(?=.*[tm])[tmLn]+|[bn]+";
 
     /** The alternative results of a conditional, which are converted to one type. */
-    private static final String UNIFORM = NUMBER + "+|" + TEXT + "+|" + DATE + "+|[bn]+";
+    private static final String UNIFORM = NUMBER + "+|" + PRINTABLE + "+|[bn]+";
 
     private static final Pattern ISO_DATE = Pattern.compile("[12]\\d{3}-\\d\\d-\\d\\d( \\d\\d:\\d\\d:\\d\\d)?");
     private static final Pattern COMPARED_OPERANDS = Pattern.compile(COMPARABLE);
@@ -107,18 +107,20 @@ final class CommonSignatures {
         addSignatures(signatures, "cast_as_binary length octet_length ascii md5 sha sha1 crc32", PRINTABLE + "|b");
         addSignatures(signatures, "sha2", "(" + PRINTABLE + "|b)k");
         addSignatures(signatures, "hex", INTEGER + "|[sSlb]");
-        addSignatures(signatures, "unhex collate lower lcase upper ucase", TEXT);
-        addSignatures(signatures, "trim ltrim rtrim", TEXT + "l?");
+        addSignatures(signatures, "unhex collate", TEXT);
+        addSignatures(signatures, "lower lcase upper ucase", PRINTABLE);
+        addSignatures(signatures, "trim ltrim rtrim", PRINTABLE + "[lk]?");
         addSignatures(signatures, "left right substr substring mid", "(" + PRINTABLE + "|b)" + INTEGER + "+");
-        addSignatures(signatures, "substring_index", TEXT + "l[ik]");
-        addSignatures(signatures, "replace", TEXT + "l[lz]");
-        addSignatures(signatures, "lpad rpad", PRINTABLE + "kl");
+        addSignatures(signatures, "substring_index", PRINTABLE + "l[ik]");
+        addSignatures(signatures, "replace", PRINTABLE + "[lk][lkz]");
+        addSignatures(signatures, "lpad rpad", PRINTABLE + "k[lk]");
         addSignatures(
                 signatures,
-                "date time year quarter month day dayofmonth dayofweek dayofyear weekday hour minute second datediff"
-                        + " last_day extract timestampdiff cast_as_date",
+                "date time year quarter month day dayofmonth dayofweek dayofyear weekday hour minute second to_days"
+                        + " last_day extract cast_as_date",
                 DATE + "+");
         addSignatures(signatures, "date_add", DATE + INTEGER);
+        addSignatures(signatures, "datediff timestampdiff", "[tmLn]+");
         addSignatures(signatures, "curdate current_date now current_timestamp", "k?");
         return signatures.buildOrThrow();
     }
@@ -134,7 +136,7 @@ final class CommonSignatures {
     }
 
     /**
-     * Returns i or u for a signed or unsigned integer, d for a stored or literal DECIMAL and D for a computed one, f for a floating-point number,
+     * Returns i or u for a signed or unsigned integer, d for a stored or literal DECIMAL, q for one that is computed with a division and D for another, f for a floating-point number,
      * s for text in a column's collation and S for other computed text, e for an ENUM, b for bytes, t for a DATE, m for a
      * date with a time, and ? for other types. Literals are n (NULL), k (integer), z (empty), L (date) or l (other text).
      */
@@ -152,14 +154,15 @@ final class CommonSignatures {
         return switch (type.kind()) {
             case NULL -> "n";
             case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> literal != null ? "k" : type.unsigned() ? "u" : "i";
-            case DECIMAL -> isComputed ? "D" : "d";
+            case DECIMAL -> containsDivision(node) ? "q" : isComputed ? "D" : "d";
             case FLOAT, DOUBLE -> "f";
             case CHAR, VARCHAR, TEXT -> {
                 if (literal instanceof String text) {
                     yield text.isEmpty() ? "z" : ISO_DATE.matcher(text).matches() ? "L" : "l";
                 }
                 boolean hasColumnCollation = operand.coercibility() == Coercibility.IMPLICIT
-                        && !ExpressionNodes.containsMatch(node, ExpressionNode.Cast.class::isInstance);
+                        && !ExpressionNodes.containsMatch(node, ExpressionNode.Cast.class::isInstance)
+                        && ExpressionNodes.containsMatch(node, this::isTextColumn);
                 yield hasColumnCollation ? "s" : "S";
             }
             case ENUM -> "e";
@@ -168,5 +171,15 @@ final class CommonSignatures {
             case DATETIME, TIMESTAMP -> "m";
             default -> "?";
         };
+    }
+
+    private static boolean containsDivision(ExpressionNode node) {
+        return ExpressionNodes.containsMatch(
+                node, operand -> getOperationName(operand).equals("divide"));
+    }
+
+    private boolean isTextColumn(ExpressionNode node) {
+        return node instanceof ExpressionNode.ColumnReference
+                && TableExpressions.bindNode(node, columns).type().isString();
     }
 }

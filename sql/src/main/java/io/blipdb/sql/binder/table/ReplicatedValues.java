@@ -222,7 +222,7 @@ public final class ReplicatedValues {
         return DataTypes.resolve(column.type(), table.getDefinition().collation(), column.name());
     }
 
-    private static Column createColumn(Table table, ColumnDefinition column) {
+    public static Column createColumn(Table table, ColumnDefinition column) {
         SqlType type = resolveType(table, column);
         return Column.ofComputedValue(column.name(), type, true).withType(type, true);
     }

@@ -141,7 +141,7 @@ final class ConstraintDrafts {
         BiFunction<String, String, String> rename =
                 (name, infix) -> name.startsWith(oldName + infix) ? newName + name.substring(oldName.length()) : name;
         foreignKeys.replaceAll(key -> key.withChild(rename.apply(key.name(), FOREIGN_KEY_INFIX), key.columnNames()));
-        checks.replaceAll(check -> check.withName(rename.apply(check.name(), CHECK_INFIX)));
+        checks.replaceAll(check -> check.withDerivedName(rename.apply(check.name(), CHECK_INFIX)));
     }
 
     /** CREATE TABLE LIKE copies no foreign keys, and gives checks new names. */

@@ -156,8 +156,7 @@ public final class TableAlteration {
             constraints.indexes.set(position, index.withVisibility(visible));
         } else if (action instanceof SetCheckEnforcement(String name, boolean enforced)) {
             CheckConstraint check = constraints.checks.remove(getCheckPosition(name));
-            constraints.checks.add(new CheckConstraint(
-                    check.name(), check.expression(), enforced, check.partitionScheme(), check.explicitlyNamed()));
+            constraints.checks.add(check.withEnforcement(enforced));
         }
     }
 

@@ -36,16 +36,22 @@ public sealed interface AccountStatement extends Statement {
         public static final AccountOptions NONE = new AccountOptions(null, null, null);
     }
 
-    /** CREATE USER or CREATE ROLE. */
+    /** CREATE USER or, if {@code isRole}, CREATE ROLE. MariaDB has OR REPLACE, and WITH ADMIN {@code roleAdmin}. */
     record CreateUser(
-            List<UserSpecification> users, List<UserName> defaultRoles, boolean ifNotExists, AccountOptions options)
+            List<UserSpecification> users,
+            List<UserName> defaultRoles,
+            boolean ifNotExists,
+            AccountOptions options,
+            boolean orReplace,
+            boolean isRole,
+            @Nullable UserName roleAdmin)
             implements AccountStatement {}
 
     /** ALTER USER or SET PASSWORD. */
     record AlterUser(List<UserSpecification> users, boolean ifExists, AccountOptions options)
             implements AccountStatement {}
 
-    record DropUser(List<UserName> users, boolean ifExists) implements AccountStatement {}
+    record DropUser(List<UserName> users, boolean ifExists, boolean isRole) implements AccountStatement {}
 
     record UserRename(UserName oldName, UserName newName) {}
 
@@ -76,7 +82,9 @@ public sealed interface AccountStatement extends Statement {
 
     record GrantRoles(List<UserName> roles, List<UserName> users, boolean adminOption) implements AccountStatement {}
 
-    record RevokeRoles(List<UserName> roles, List<UserName> users) implements AccountStatement {}
+    /** {@code adminOptionOnly} is MariaDB's REVOKE ADMIN OPTION FOR. */
+    record RevokeRoles(List<UserName> roles, List<UserName> users, boolean adminOptionOnly)
+            implements AccountStatement {}
 
     record SetDefaultRoles(RoleSelection roles, List<UserName> users) implements AccountStatement {}
 }

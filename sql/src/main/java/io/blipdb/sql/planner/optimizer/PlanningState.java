@@ -38,6 +38,7 @@ public final class PlanningState {
     private final BitSet fixedOrderBlockIds = new BitSet();
     private final BitSet unroundedSlots = new BitSet();
     private final BitSet explicitCollationSlots = new BitSet();
+    private final BitSet jsonTextSlots = new BitSet();
     private final BitSet aggregateOutputSlots = new BitSet();
     private final BitSet extremumOutputSlots = new BitSet();
     private final Map<Integer, Collation> indexedCollationsBySlot = new HashMap<>();
@@ -209,6 +210,11 @@ public final class PlanningState {
     /** Returns the mutable set of the slots of select items whose collation comes from a COLLATE clause. */
     public BitSet getExplicitCollationSlots() {
         return explicitCollationSlots;
+    }
+
+    /** Returns the slots of the query columns that pass on MariaDB's JSON text. */
+    public BitSet getJsonTextSlots() {
+        return jsonTextSlots;
     }
 
     /** Declares that the rows of {@code block} go to the client. */

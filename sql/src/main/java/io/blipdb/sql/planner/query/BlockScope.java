@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.DefinerFunctions;
 import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
@@ -268,6 +269,25 @@ class BlockScope implements Scope {
         return bound.expression();
     }
 
+    @Override
+    public boolean isJsonText(ExpressionNode node) {
+        if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
+            return subqueries.returnsJsonText(query);
+        }
+        if (node instanceof ExpressionNode.InsertedValue(ColumnReference column)) {
+            return isJsonText(column);
+        }
+        List<TableColumn> matches = findMatches(node);
+        if (matches.isEmpty()) {
+            return environment.outerScope() != null && environment.outerScope().isJsonText(node);
+        }
+        TableColumn column = matches.getFirst();
+        Table table = column.table().getTable();
+        return table == null
+                ? getState().getJsonTextSlots().get(column.toValue().index())
+                : JsonTextOperands.isJsonTextColumn(table, column.position());
+    }
+
     /** In WHERE, MySQL's IS NULL also finds the zero date in a DATE or DATETIME column that is NOT NULL. */
     final boolean matchesZeroDate(ExpressionNode.IsNull test) {
         TableColumn column = clause == Clause.WHERE && !test.negated() ? findColumn(test.operand()) : null;
@@ -401,7 +421,16 @@ class BlockScope implements Scope {
             return List.of();
         }
         TableColumn generated = generatedReferences.get(reference);
-        return generated == null ? namespace.findMatches(reference) : List.of(generated);
+        if (generated != null) {
+            return List.of(generated);
+        }
+        List<TableColumn> matches = namespace.findMatches(reference);
+        if (getState().getContext() instanceof QualifiedColumnListener listener
+                && reference.table() != null
+                && !matches.isEmpty()) {
+            listener.recordQualifiedColumn(reference, matches.getFirst().table());
+        }
+        return matches;
     }
 
     /** Returns the column of this block's tables that {@code node} names, or null. An ambiguous name is an error. */

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -138,6 +139,10 @@ final class SelectList {
                 && !(nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall)
                 && expression.type().isString()) {
             scope.getState().getExplicitCollationSlots().set(slot);
+        }
+        if (JsonTextOperands.isJsonTextType(expression.type())
+                && new JsonTextOperands(scope.createExpressionBinder(), scope).isJsonText(nodes.get(outputs.size()))) {
+            scope.getState().getJsonTextSlots().set(slot);
         }
         if (expression.coercibility().yieldsToColumn() && (bound.dependencies() & Dependencies.COMPUTED) == 0) {
             scope.getIndexedCollations().recordOutput(nodes.get(outputs.size()), bound, slot);

@@ -35,6 +35,7 @@ final class SubqueryBinder {
     private final IdentityHashMap<Query, SubqueryPlanner> planners = new IdentityHashMap<>();
     private final Set<Query> semiJoins = Sets.newIdentityHashSet();
     private final IdentityHashMap<Query, SetRelation> unions = new IdentityHashMap<>();
+    private final Set<Query> jsonTextQueries = Sets.newIdentityHashSet();
     private boolean isBindingSemiJoin;
     private boolean requiresMaterialization;
 
@@ -116,6 +117,11 @@ final class SubqueryBinder {
     /** Returns the planner of the already bound {@code query}. */
     SubqueryPlanner getPlanner(Query query) {
         return requireNonNull(planners.get(query));
+    }
+
+    /** Returns whether the already bound {@code query} passes on MariaDB's JSON text. */
+    boolean returnsJsonText(Query query) {
+        return jsonTextQueries.contains(query);
     }
 
     /** Only a subquery without tables keeps a truth value, which in JSON is a boolean. */
@@ -207,6 +213,11 @@ final class SubqueryBinder {
         isBindingSemiJoin = false;
         if (bound.value() instanceof SetRelation union && union.isUnion()) {
             unions.put(query, union);
+        }
+        if (scope.getState()
+                .getJsonTextSlots()
+                .get(bound.value().getColumns().getFirst().slot())) {
+            jsonTextQueries.add(query);
         }
         boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
         if (isCorrelated && bound.value().dependsOnRowOrder()) {

@@ -1,0 +1,104 @@
+package io.blipdb.sql.binder;
+
+import com.google.common.base.Ascii;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.operator.Casts;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * MariaDB's JSON type is LONGTEXT in utf8mb4_bin with the check {@code json_valid(column)}. A function that places such
+ * JSON text in a document nests it as a document, and any other text as a string.
+ */
+public final class JsonTextOperands {
+    private final ExpressionBinder binder;
+    private final Scope scope;
+
+    public JsonTextOperands(ExpressionBinder binder, Scope scope) {
+        this.binder = binder;
+        this.scope = scope;
+    }
+
+    public static boolean isJsonTextColumn(Table table, int position) {
+        Column column = table.getColumns().get(position);
+        return isJsonTextType(column.type())
+                && table.getChecks().stream()
+                        .anyMatch(check ->
+                                check.enforced() && column.name().equalsIgnoreCase(check.findJsonColumnName()));
+    }
+
+    /** Returns whether a value of {@code type} can be JSON text. */
+    public static boolean isJsonTextType(SqlType type) {
+        return type.kind() == TypeKind.TEXT && type.collation() == Collation.UTF8MB4_BIN && type.length() >= 1 << 24;
+    }
+
+    /** Returns whether {@code node}, which is already bound, passes on the value of a column with JSON text. */
+    public boolean isJsonText(ExpressionNode node) {
+        List<ExpressionNode> results = listResults(node);
+        if (results.isEmpty()) {
+            return scope.isJsonText(node);
+        }
+        List<ExpressionNode> otherResults =
+                results.stream().filter(result -> !isJsonText(result)).toList();
+        return otherResults.size() < results.size()
+                && otherResults.stream()
+                        .allMatch(result -> result.equals(ExpressionNode.Literal.NULL)
+                                || binder.bind(result).type().kind() == TypeKind.JSON);
+    }
+
+    /** Returns {@code arguments}, the bound {@code nodes}, with a cast to JSON for JSON text that the function nests. */
+    List<Expression> castNestedArguments(String functionName, List<ExpressionNode> nodes, List<Expression> arguments) {
+        List<Expression> converted = new ArrayList<>(arguments);
+        for (int index = 0; index < nodes.size(); index++) {
+            if (nestsArgument(functionName, index) && isJsonText(nodes.get(index))) {
+                converted.set(index, Casts.createCast(arguments.get(index), SqlType.JSON, false));
+            }
+        }
+        return converted;
+    }
+
+    private static boolean nestsArgument(String functionName, int index) {
+        return switch (Ascii.toLowerCase(functionName)) {
+            case "json_array", "json_arrayagg" -> true;
+            case "json_object", "json_objectagg" -> index % 2 == 1;
+            case "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert" ->
+                index > 0 && index % 2 == 0;
+            default -> false;
+        };
+    }
+
+    /** Returns the operands of which {@code node} returns one unchanged. */
+    private static List<ExpressionNode> listResults(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.Case selection ->
+                Stream.concat(
+                                selection.branches().stream().map(ExpressionNode.When::result),
+                                Stream.ofNullable(selection.otherwise()))
+                        .toList();
+            case ExpressionNode.FunctionCall call -> listResults(call.name(), call.arguments());
+            case ExpressionNode.AggregateCall call -> listResults(call.name(), call.arguments());
+            case ExpressionNode.WindowCall call -> listResults(call.function());
+            default -> List.of();
+        };
+    }
+
+    private static List<ExpressionNode> listResults(String functionName, List<ExpressionNode> arguments) {
+        return switch (Ascii.toLowerCase(functionName)) {
+            case "coalesce", "ifnull" -> arguments;
+            case "if" -> arguments.stream().skip(1).toList();
+            case "nullif", "min", "max", "any_value", "first_value", "last_value", "nth_value" ->
+                arguments.stream().limit(1).toList();
+            case "lag", "lead" ->
+                Stream.concat(arguments.stream().limit(1), arguments.stream().skip(2))
+                        .toList();
+            default -> List.of();
+        };
+    }
+}
