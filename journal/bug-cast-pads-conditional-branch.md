@@ -1,11 +1,15 @@
 # CAST to text pads the selected branch of a conditional
 
-**Found by** a comparison with MySQL 8.4 for [the same bug with a parameter](bug-conditional-parameter-is-converted.md). **Open.**
+**Found by** a comparison with MySQL 8.4 for [the same bug with a parameter](bug-conditional-parameter-is-converted.md).
 
 **Symptom.** `CAST(IF(id = 1, 2, price) AS CHAR)` is `'2.00'`, where MySQL gives `'2'`.
 
 **Cause.** Unless a branch is a placeholder, `Casts` formats the value with the scale of the whole conditional.
 
-**Not fixed**, because existing virtual columns and functional indexes with such an expression would change their values. No change was tried.
+**Fix.** The selected branch is converted directly. `Version3Rules` keeps the earlier result for generated columns of earlier releases, whose stored values must stay valid, and for checks, whose definitions have no version.
 
-**Test.** `SqlKnownIssuesTest.castToTextKeepsTheScaleOfTheSelectedBranch`.
+**Still open** there, as `stored_expression_keeps_earlier_conversion`. Also open for a `CASE` with a computed operand and for a derived table, whose bound expressions hide the branches. No fix was tried for those.
+
+**Tests.** `QueryComparisonTest.castToTextKeepsTheScaleOfTheSelectedBranch` and `GeneratedTextTest.onlyAnEarlierColumnKeepsAChangedConversion`. For the open cases, `checkConvertsLikeAQuery` and `castOfAnIndirectConditionalKeepsTheScaleOfItsBranch` in `SqlKnownIssuesTest`.
+
+Cost: a query does not read an earlier functional index with such a cast, until it is created again.

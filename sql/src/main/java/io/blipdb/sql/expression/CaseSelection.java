@@ -46,7 +46,7 @@ public final class CaseSelection implements Expression {
         return new CaseSelection(target, conditions, results);
     }
 
-    public boolean hasPlaceholderResult() {
+    boolean hasPlaceholderResult() {
         return results.stream()
                 .anyMatch(result -> (result instanceof ParameterValue parameter && parameter.isPlaceholder())
                         || (result instanceof CaseSelection nested && nested.hasPlaceholderResult()));

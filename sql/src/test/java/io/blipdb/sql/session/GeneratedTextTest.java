@@ -123,4 +123,33 @@ class GeneratedTextTest {
         assertThat(client.queryRow("SELECT COUNT(*) FROM sale FORCE INDEX (is_equal) WHERE " + expression + " = 0"))
                 .isEqualTo("1");
     }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"LENGTH(CAST(IF(id, id, price) AS CHAR))|4", "IFNULL(MINUTE(hold), 9)|9", "ISNULL(DATE(sold_at))|0"
+            })
+    void onlyAnEarlierColumnKeepsAChangedConversion(String expression, String earlierValue) {
+        client.execute("SET sql_mode = ''");
+        client.execute(
+                "CREATE TABLE sale (id INT, price DECIMAL(5, 2), hold VARCHAR(9), sold_at VARCHAR(30), earlier_value INT AS ("
+                        + expression + "), KEY by_value ((" + expression + ")))");
+
+        clusterVersion = VersionRange.VERSION_4;
+        client.execute("ALTER TABLE sale ADD new_value INT AS (" + expression + ")");
+        client.execute("INSERT INTO sale (id, hold, sold_at) VALUES (1, ':01', '2026-01-02 03:04 PM')");
+
+        assertThat(client.queryRow("SELECT CONCAT(earlier_value, new_value) FROM sale WHERE id = 1"))
+                .isEqualTo(earlierValue + "1");
+    }
+
+    @Test
+    void queryIgnoresAnEarlierIndexThatPadsABranch() {
+        String expression = "LENGTH(CAST(IF(id, id, price) AS CHAR))";
+        client.execute("CREATE TABLE sale (id INT, price DECIMAL(5, 2), KEY by_length ((" + expression
+                + "))); INSERT INTO sale VALUES (1, 1)");
+
+        assertThat(client.queryRow("SELECT COUNT(*) FROM sale FORCE INDEX (by_length) WHERE " + expression + " = 1"))
+                .isEqualTo("1");
+    }
 }

@@ -483,4 +483,56 @@ class QueryComparisonTest {
                 INSERT INTO sale VALUES (1.5, 2.5, 'x');
                 SELECT %s FROM sale UNION ALL SELECT note FROM sale""".formatted(item));
     }
+
+    @Test
+    void castToTextKeepsTheScaleOfTheSelectedBranch() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
+                INSERT INTO sale VALUES (1, 1);
+                SELECT CAST(IF(id = 1, 2, price) AS CHAR) FROM sale""");
+    }
+
+    @Test
+    void largeTimeWithInvalidMinutesIsStoredAsMidnight() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (hold TIME); INSERT IGNORE INTO seat VALUES ('4294967295'); SELECT CONCAT(hold) FROM seat");
+    }
+
+    @Test
+    void timeWithoutAnHourIsCast() throws Exception {
+        servers.assertSameResult("SELECT CONCAT(CAST(':10' AS TIME))");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {":10", "0 :10", "4294967295", "9999999999"})
+    void malformedTimeIsComparedAndAdded(String text) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (hold TIME);
+                INSERT INTO seat VALUES ('00:00:00'), ('00:10:00');
+                SELECT CONCAT_WS('/', hold = '%1$s', ADDTIME('01:00', '%1$s')) FROM seat ORDER BY hold""".formatted(text));
+    }
+
+    @Test
+    void generatedTimeAcceptsTextWithoutAnHour() throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (note VARCHAR(9), hold TIME AS (note) STORED); INSERT INTO seat (note) VALUES (':10')");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "03 PM",
+                "03:04 PM",
+                "03:04:00 PM",
+                "03:04:00+01",
+                "03:04:00.1-0500",
+                "03:04:00+01:00",
+                "03:04:00Z"
+            })
+    void dateTimeWithAnInvalidSuffixIsNotTruncated(String time) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (sold_at DATETIME);
+                INSERT IGNORE INTO sale VALUES ('2026-01-02 %1$s');
+                SELECT CONCAT_WS('/', sold_at, DATE('2026-01-02 %1$s')) FROM sale""".formatted(time));
+    }
 }

@@ -70,19 +70,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "malformed_time_gets_other_value", message = "MySQL: \\[00:00:00], BlipDB: \\[838:59:59]")
-    void largeTimeWithInvalidMinutesIsStoredAsMidnight() throws Exception {
-        servers.assertSameResult(
-                "CREATE TABLE seat (hold TIME); INSERT IGNORE INTO seat VALUES ('4294967295'); SELECT CONCAT(hold) FROM seat");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "malformed_time_gets_other_value", message = "MySQL: \\[00:10:00], BlipDB: \\[null]")
-    void timeWithoutAnHourIsCast() throws Exception {
-        servers.assertSameResult("SELECT CONCAT(CAST(':10' AS TIME))");
-    }
-
-    @Test
     @ExpectedFailure(issue = "empty_name_gets_other_error", message = "MySQL: error 1103.*BlipDB: error 1146")
     void emptyTableNameInAQueryIsInvalid() throws Exception {
         servers.assertSameResult("SELECT * FROM ``");

@@ -197,15 +197,6 @@ class SqlKnownIssuesTest {
                 SELECT * FROM report""");
     }
 
-    @Test
-    @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
-    void castToTextKeepsTheScaleOfTheSelectedBranch() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
-                INSERT INTO sale VALUES (1, 1);
-                SELECT CAST(IF(id = 1, 2, price) AS CHAR) FROM sale""");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"ADDTIME", "SUBTIME"})
     @ExpectedFailure(issue = "addtime_accepts_conditional_datetime", message = "MySQL: \\[null], BlipDB: \\[2024-01-01")
@@ -282,5 +273,33 @@ class SqlKnownIssuesTest {
                 CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
                 INSERT INTO seat VALUES ('a');
                 SELECT %s FROM seat""".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CAST(CASE id + 0 WHEN 1 THEN 2 ELSE price END AS CHAR) FROM sale",
+                "CAST(amount AS CHAR) FROM (SELECT IF(id = 1, 2, price) AS amount FROM sale) d"
+            })
+    @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
+    void castOfAnIndirectConditionalKeepsTheScaleOfItsBranch(String query) throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE sale (id INT, price DECIMAL(5, 2)); INSERT INTO sale VALUES (1, 1); SELECT " + query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CAST(IF(id = 1, 2, price) AS CHAR) = '2'", "TIME(CONCAT(':', id)) IS NOT NULL"})
+    @ExpectedFailure(issue = "stored_expression_keeps_earlier_conversion", message = "MySQL: 1 affected, BlipDB: error")
+    void checkConvertsLikeAQuery(String condition) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2), CHECK (%s));
+                INSERT INTO sale VALUES (1, 1)""".formatted(condition));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20260102T030400Z", "2026-01-02 03:04 "})
+    @ExpectedFailure(issue = "datetime_suffix_is_dropped", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void dateTimeWithASuffixIsInvalid(String text) throws Exception {
+        servers.assertSameResult("SELECT DATE('" + text + "') IS NULL");
     }
 }

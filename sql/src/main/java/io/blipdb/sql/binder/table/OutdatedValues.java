@@ -42,14 +42,17 @@ public final class OutdatedValues {
 
     /**
      * Returns whether a query can compute another value from the expression of {@code column} than the column holds. By
-     * the rules of version 3, JSON text does not yield to the collation of a second column.
+     * the rules of version 3, JSON text does not yield to the collation of a second column, and some conversions differ.
      */
-    public static boolean mayDifferFromQuery(Column column) {
+    public static boolean mayDifferFromQuery(Column column, Table table) {
         if (!column.usesVersion3Rules()) {
             return false;
         }
-        List<ExpressionNode> nodes =
-                TableExpressions.listNodes(requireNonNull(column.source().expression()));
+        String text = requireNonNull(column.source().expression());
+        if (TableExpressions.hasChangedConversion(text, table.getColumns())) {
+            return true;
+        }
+        List<ExpressionNode> nodes = TableExpressions.listNodes(text);
         return nodes.stream()
                                 .filter(ExpressionNode.ColumnReference.class::isInstance)
                                 .count()

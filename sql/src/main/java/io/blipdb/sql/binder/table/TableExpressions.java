@@ -10,6 +10,7 @@ import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.function.json.JsonText;
@@ -18,6 +19,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,8 +36,30 @@ public final class TableExpressions {
         return bindText(text, createScope(columns));
     }
 
-    /** Release 0.1.0 accepted binary literals that are not valid text, and its tables must stay usable. */
+    /** Release 0.2.0 can have stored {@code text} and checked rows with it, so it keeps the results of that release. */
     public static Expression bindText(String text, Scope scope) {
+        return bindWithRules(true, () -> bindStoredText(text, scope));
+    }
+
+    private static Expression bindWithRules(boolean usesVersion3Rules, Supplier<Expression> binding) {
+        Expression bound = Version3Rules.callAction(usesVersion3Rules, binding);
+        return Derivation.of(bound.type())
+                .withInheritedNullability()
+                .withCoercibility(bound.coercibility())
+                .build(
+                        List.of(bound),
+                        (row, context) -> Version3Rules.<@Nullable Object>callAction(
+                                usesVersion3Rules, () -> bound.evaluate(row, context)));
+    }
+
+    /** Returns whether the binding of {@code text} depends on the {@link Version3Rules}. */
+    static boolean hasChangedConversion(String text, List<Column> columns) {
+        return Version3Rules.affectsBinding(
+                () -> JsonText.bindWithInheritedCoercibility(() -> bindStoredText(text, createScope(columns))));
+    }
+
+    /** Release 0.1.0 accepted binary literals that are not valid text, and its tables must stay usable. */
+    private static Expression bindStoredText(String text, Scope scope) {
         ExpressionNode root = SqlParser.parseExpression(text);
         return Coercions.bindReplacingInvalidText(
                 () -> new ExpressionBinder(new SessionlessBindingContext(), scope).bind(root));
@@ -47,8 +71,9 @@ public final class TableExpressions {
     }
 
     public static Expression bindSource(Column column, Scope scope) {
-        Supplier<Expression> binding =
-                () -> bindText(Objects.requireNonNull(column.source().expression()), scope);
+        Supplier<Expression> binding = () -> bindWithRules(
+                column.usesVersion3Rules(),
+                () -> bindStoredText(Objects.requireNonNull(column.source().expression()), scope));
         return column.usesVersion3Rules() ? JsonText.bindWithInheritedCoercibility(binding) : binding.get();
     }
 

@@ -26,6 +26,7 @@ import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.NumericConversions;
 import io.blipdb.sql.type.convert.NumericPrefix;
+import io.blipdb.sql.type.convert.Version3Rules;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
@@ -66,11 +67,10 @@ public final class Casts {
                         Operand.asDouble(operand),
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
             case STRING -> {
-                // The selected branch keeps its own scale, and a BIT value its bytes. Stored expressions, which have no
-                // placeholder, must not change.
-                Expression source = operand instanceof CaseSelection selection
-                                && selection.hasPlaceholderResult()
+                // The selected branch keeps its own scale, and a BIT value its bytes.
+                Expression source = operand instanceof CaseSelection
                                 && operand.type().isNumeric()
+                                && !Version3Rules.keepsEarlierBinding()
                         ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
                         : operand;
                 yield derivation.apply(

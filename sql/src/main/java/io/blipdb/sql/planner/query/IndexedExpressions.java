@@ -48,7 +48,7 @@ record IndexedExpressions(BlockScope scope) {
                         node,
                         operand -> operand instanceof ExpressionNode.ColumnReference && !isColumnOf(operand, source))
                 && !OutdatedValues.mayBeOutdated(column, requireNonNull(source.getTable()))
-                && !OutdatedValues.mayDifferFromQuery(column)
+                && !OutdatedValues.mayDifferFromQuery(column, requireNonNull(source.getTable()))
                 && !SessionDependencies.dependsOnTimeZone(column, requireNonNull(source.getTable()))
                 && SessionDependencies.findSettings(column).isEmpty()
                 && hasSameOrder(scope.bindExpression(node).type(), column.type());

@@ -7,6 +7,7 @@ import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,15 +62,20 @@ public record ColumnAssigner(String columnName, SqlType type, boolean usesVersio
             case SET -> StringAssignment.toSetMembers(assigned);
             case JSON -> StringAssignment.toDocument(assigned);
             case DATE, DATETIME, TIMESTAMP -> {
-                Object stored = TemporalAssignment.toDate(assigned);
+                Object stored = applyRules(() -> TemporalAssignment.toDate(assigned));
                 yield usesVersion3Rules && stored instanceof Instant instant && !(value instanceof Instant)
                         ? instant.atZone(context.getTimeZone())
                                 .withEarlierOffsetAtOverlap()
                                 .toInstant()
                         : stored;
             }
-            case TIME -> TemporalAssignment.toTime(assigned);
+            case TIME -> applyRules(() -> TemporalAssignment.toTime(assigned));
         };
+    }
+
+    /** Without {@link #usesVersion3Rules}, the rules of an enclosing stored expression stay in effect. */
+    private Object applyRules(Supplier<Object> conversion) {
+        return usesVersion3Rules ? Version3Rules.callAction(true, conversion) : conversion.get();
     }
 
     /**

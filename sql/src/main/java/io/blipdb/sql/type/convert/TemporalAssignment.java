@@ -22,7 +22,7 @@ final class TemporalAssignment {
     private static final double MAX_NUMERIC_DATETIME = 99_999_999_999_999.0;
     private static final Pattern DATE_WITH_VALID_FIELDS =
             Pattern.compile("\\d{2,4}\\p{Punct}(0?\\d|1[0-2])\\p{Punct}([0-2]?\\d|3[01])([ T]([01]?\\d|2[0-3]):.*)?");
-    private static final Pattern TIME_WITH_NUMERIC_FIELDS = Pattern.compile("-?(\\d+ )?\\d\\S*");
+    private static final Pattern TIME_WITH_NUMERIC_FIELDS = Pattern.compile("-?(\\d+ )?:?\\d\\S*");
 
     /** MySQL stores a blank string, or a number with a signed exponent, as midnight without a warning. */
     private static final Pattern IGNORED_TIME = Pattern.compile("\\s*|[\\d.]+[eE][+-]\\d+");
@@ -32,8 +32,6 @@ final class TemporalAssignment {
 
     /** A longer number is read as a date. */
     private static final Pattern LONG_FIRST_FIELD = Pattern.compile("\\s*+-?(\\d{10,11})(?!\\d)");
-
-    private static final Pattern MISSING_HOUR = Pattern.compile("^\\s*+-?(?=:\\d)");
 
     /** MySQL first reads 12 or more characters as a date, which is invalid if a letter ends its first field. */
     private static final Pattern DATE_WITH_EXPONENT =
@@ -48,13 +46,11 @@ final class TemporalAssignment {
         }
     }
 
-    /** MySQL reads a missing hour as 0, and stores midnight for an exponent or a first field above 32 bits. */
+    /** MySQL stores midnight for an exponent or a first field above 32 bits. */
     static String normalizeTimeText(String text) {
         Matcher firstField = LONG_FIRST_FIELD.matcher(text);
         boolean overflows = firstField.lookingAt() && Long.parseLong(firstField.group(1)) >>> Integer.SIZE != 0;
-        return overflows || TIME_WITH_EXPONENT.matcher(text).lookingAt()
-                ? "0"
-                : MISSING_HOUR.matcher(text).replaceFirst(prefix -> prefix.group() + "0");
+        return overflows || TIME_WITH_EXPONENT.matcher(text).lookingAt() ? "0" : text;
     }
 
     /** Converts for a DATE, DATETIME or TIMESTAMP column. */

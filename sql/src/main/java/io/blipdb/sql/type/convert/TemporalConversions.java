@@ -139,10 +139,13 @@ public final class TemporalConversions {
                     : Temporals.getTimeOfDay(convertTemporal(value, context));
             return new TemporalParser.Result<>(time, true, source.scale(), false);
         }
-        String text = isNumber(source)
-                ? NumericConversions.toDecimal(value, source, context).toPlainString()
-                : toText(value, source, context);
-        return TemporalParser.parseTime(text, context.getTimeZone());
+        if (isNumber(source)) {
+            // Unlike a string, a large number still saturates.
+            String digits = NumericConversions.toDecimal(value, source, context).toPlainString();
+            return Version3Rules.<TemporalParser.@Nullable Result<Duration>>callAction(
+                    true, () -> TemporalParser.parseTime(digits, context.getTimeZone()));
+        }
+        return TemporalParser.parseTime(toText(value, source, context), context.getTimeZone());
     }
 
     public static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {

@@ -27,6 +27,7 @@ public final class TemporalParser {
     private static final int DATE_FIELD_COUNT = 3;
     private static final int DATETIME_FIELD_COUNT = 6;
     private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
+    private static final long MAX_FIRST_FIELD = 0xFFFF_FFFFL;
     private static final Pattern DATE_AND_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d \\d");
     private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
     private static final Pattern TRAILING_OFFSET = Pattern.compile("(?<=\\d)" + OFFSET + "$");
@@ -56,11 +57,7 @@ public final class TemporalParser {
     public static @Nullable Result<LocalDateTime> parseZonedDateTime(String text, ZoneId timeZone) {
         TemporalParser parser = new TemporalParser(text);
         Result<LocalDateTime> local = parser.readDateTime();
-        if (local == null
-                || !local.isTruncated()
-                || !OFFSET.matcher(parser.text)
-                        .region(parser.position, parser.text.length())
-                        .matches()) {
+        if (local == null || !local.isTruncated() || !parser.isAtOffset()) {
             return local;
         }
         ZoneId offset = TimeZones.findZone(parser.text.substring(parser.position));
@@ -126,10 +123,25 @@ public final class TemporalParser {
             return null;
         }
         long micros = fieldCount == DATETIME_FIELD_COUNT ? readFractionMicros() : 0;
+        if (position < text.length() && hasInvalidSuffix(fieldCount) && !Version3Rules.isEnabled()) {
+            return null;
+        }
         LocalDateTime value = createDateTime(fields, yearLength == 2, micros);
         return value == null
                 ? null
                 : new Result<>(value, fieldCount > DATE_FIELD_COUNT, scale, position < text.length());
+    }
+
+    /** MySQL truncates any suffix except a space after the hour or minute, and a sign that starts no UTC offset. */
+    private boolean hasInvalidSuffix(int fieldCount) {
+        if (fieldCount < DATETIME_FIELD_COUNT) {
+            return fieldCount > DATE_FIELD_COUNT && Character.isWhitespace(text.charAt(position));
+        }
+        return (text.charAt(position) == '+' || text.charAt(position) == '-') && !isAtOffset();
+    }
+
+    private boolean isAtOffset() {
+        return OFFSET.matcher(text).region(position, text.length()).matches();
     }
 
     private @Nullable LocalDateTime createDateTime(int[] fields, boolean hasTwoDigitYear, long micros) {
@@ -153,11 +165,21 @@ public final class TemporalParser {
 
     /** Reads {@code [-][D ]hh:mm[:ss][.fraction]} or {@code [-]hhmmss[.fraction]}. */
     private @Nullable Result<Duration> readTime() {
-        boolean isNegative = skipBeforeDigit('-');
-        if (!isDigitAt(position) && !text.startsWith(".")) {
+        // Release 0.2.0 requires the hour, and limits the first field to 31 bits.
+        boolean usesVersion3Rules = Version3Rules.isEnabled();
+        boolean isNegative = text.startsWith("-");
+        position = isNegative ? 1 : 0;
+        boolean omitsHour = !usesVersion3Rules && text.startsWith(":", position) && isDigitAt(position + 1);
+        if (!isDigitAt(position) && !text.startsWith(".") && !omitsHour) {
             return null;
         }
-        long hours = readNumber(Integer.MAX_VALUE);
+        long hours = readNumber(Integer.MAX_VALUE, usesVersion3Rules ? Integer.MAX_VALUE : MAX_FIRST_FIELD + 1);
+        if (hours > MAX_FIRST_FIELD) {
+            return null;
+        }
+        if (!usesVersion3Rules && text.startsWith(" :", position) && isDigitAt(position + 2)) {
+            position++;
+        }
         boolean hasDays = skipBeforeDigit(' ');
         if (hasDays) {
             hours = hours * 24 + readNumber(Integer.MAX_VALUE);
@@ -215,11 +237,15 @@ public final class TemporalParser {
     }
 
     private int readNumber(int maxDigits) {
+        return (int) readNumber(maxDigits, Integer.MAX_VALUE);
+    }
+
+    private long readNumber(int maxDigits, long maxValue) {
         long number = 0;
         for (int i = 0; i < maxDigits && isDigitAt(position); i++) {
-            number = Math.min(number * 10 + text.charAt(position++) - '0', Integer.MAX_VALUE);
+            number = Math.min(number * 10 + text.charAt(position++) - '0', maxValue);
         }
-        return (int) number;
+        return number;
     }
 
     private int countDigits() {
