@@ -10,7 +10,7 @@ epoch cannot follow the backup's.
 **The forgotten gap.** `blipdb_archive_gap_seqno` was kept in memory only. Each gap now leaves an empty `.gap` file, which a restart reads and `prune-archive` deletes once a backup is past it. The gaps themselves remain
 by design: commits never wait for the archive, and a second archiving node fills them.
 
-**Limits.** The comparison needs the entry to be in the log, or the cluster to be still behind it. A backup of the abandoned history is not refused with the new archive if both histories have the same epoch at its seqno.
+**Limits.** The comparison needs the entry to be in the log, or the cluster to be still behind it. A backup of the abandoned history is [refused with the new archive](bug-prune-after-rollback-deletes-needed-log.md).
 
 **Tests.** `PointInTimeRecoveryTest.historyThatARollbackOfTheWholeClusterAbandonedIsKeptApart`, which failed before, and `LogImporterTest`.
 

@@ -70,6 +70,5 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A view that a view of release 0.1.0 reads is [bound by the old rule](bug-old-view-with-binary-literal-fails.md) for binary literals.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
 - Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.
-- A backup of an abandoned history is not refused with the new archive if both histories have the same epoch at its seqno.
 - `SHOW CREATE TABLE` in an old snapshot shows the old definition under a newer grant.
 - A new log segment or a flush needs a free file descriptor, which client connections can use up.

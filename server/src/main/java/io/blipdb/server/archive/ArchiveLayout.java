@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  * An empty {@code CLUSTER_ID/SEQNO-MEMBER_ID.gap} records that the member's archive extends no backup before that seqno.
  */
 final class ArchiveLayout {
+    static final String ABANDONED_PREFIX = "abandoned-";
     static final String ENTRIES_SUFFIX = ".entries";
     static final String GAP_SUFFIX = ".gap";
     static final String TIMES_SUFFIX = ".times";
@@ -66,6 +67,13 @@ final class ArchiveLayout {
                 .flatMap(directory -> Directories.listEntries(directory).stream())
                 .filter(file -> pattern.matcher(file.getFileName().toString()).matches())
                 .sorted(Comparator.comparingLong(ArchiveLayout::parseNumber))
+                .toList();
+    }
+
+    /** Returns the archives within {@code archive} whose histories a rollback of the cluster has ended. */
+    static List<Path> listAbandonedArchives(Path archive) {
+        return Directories.listEntries(archive).stream()
+                .filter(entry -> entry.getFileName().toString().startsWith(ABANDONED_PREFIX))
                 .toList();
     }
 

@@ -139,7 +139,7 @@ final class EntryArchiver extends ArchiveTask {
     /** Moves the files of all members, since a restore would fill in from any of them. */
     private void moveAbandonedHistory(long lastSeqno) throws IOException {
         Path directory = ArchiveLayout.resolveClusterDirectory(archive, clusterId);
-        Path abandonedArchive = Files.createTempDirectory(archive, "abandoned-");
+        Path abandonedArchive = Files.createTempDirectory(archive, ArchiveLayout.ABANDONED_PREFIX);
         Files.move(directory, abandonedArchive.resolve(directory.getFileName()));
         Directories.syncPath(abandonedArchive);
         Directories.syncPath(archive);

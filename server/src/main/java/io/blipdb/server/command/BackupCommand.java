@@ -1,5 +1,6 @@
 package io.blipdb.server.command;
 
+import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.server.archive.ArchivePruner;
 import io.blipdb.server.archive.ArchiveReader;
@@ -67,7 +68,8 @@ public final class BackupCommand {
         NodeConfig config = configOption.readConfig();
         Path archive = config.archiveDirectory()
                 .orElseThrow(() -> new IllegalArgumentException(config.file() + " sets no archive_dir"));
-        ResumePoint point = OfflineRecovery.readResumePoint(config, directory);
+        ResumePoint point = OfflineRecovery.readResumePoint(directory);
+        new BackupHistory(directory, point).checkArchive(archive);
         long seqno = point.position().seqno();
         long deletedBytes =
                 ArchivePruner.pruneArchive(archive, point.decodeMembership().clusterId(), seqno);
@@ -77,7 +79,7 @@ public final class BackupCommand {
 
     private static void restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)
             throws IOException {
-        ArchiveReader archive = OfflineRecovery.openArchive(config, directory, options.archives);
+        ArchiveReader archive = OfflineRecovery.openArchive(directory, options.archives);
         OffsetDateTime time = options.target.time;
         TimedSeqno found = time == null ? null : archive.findSeqno(time.toInstant());
         long seqno = found == null ? options.target.seqno : found.seqno();

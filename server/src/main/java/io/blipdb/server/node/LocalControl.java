@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.server.archive.BackupHistory;
+import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.GroupStatus.MemberStatus;
 import io.blipdb.group.Member;
 import io.blipdb.group.protocol.ProtocolGroup;
@@ -64,6 +66,10 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
     public long createBackup(Path directory) {
         long seqno = replica.createBackup(directory);
         Backups.sealBackup(directory);
+        ResumePoint point = OfflineRecovery.readResumePoint(directory);
+        group.readCommitted(point.position().seqno(), 1).join().stream()
+                .filter(entry -> entry.seqno() == point.position().seqno())
+                .forEach(new BackupHistory(directory, point)::writeDigest);
         LOGGER.info("Wrote a backup at seqno {} to {}", seqno, directory);
         return seqno;
     }

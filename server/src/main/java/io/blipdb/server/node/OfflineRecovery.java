@@ -2,6 +2,7 @@ package io.blipdb.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
@@ -61,15 +62,18 @@ public final class OfflineRecovery {
     }
 
     /** Opens the part of {@code archives} that belongs to the cluster of a backup. */
-    public static ArchiveReader openArchive(NodeConfig config, Path backupDirectory, List<Path> archives) {
-        return new ArchiveReader(
-                archives,
-                readResumePoint(config, backupDirectory).decodeMembership().clusterId());
+    public static ArchiveReader openArchive(Path backupDirectory, List<Path> archives) throws IOException {
+        ResumePoint point = readResumePoint(backupDirectory);
+        for (Path archive : archives) {
+            new BackupHistory(backupDirectory, point).checkArchive(archive);
+        }
+        return new ArchiveReader(archives, point.decodeMembership().clusterId());
     }
 
     /** Returns the cluster of a backup, and the position after which it needs the log. */
-    public static ResumePoint readResumePoint(NodeConfig config, Path backupDirectory) {
-        return ResumePoint.decode(readBackupPosition(backupDirectory), listMembers(config));
+    public static ResumePoint readResumePoint(Path backupDirectory) {
+        // A backup is never empty, so it needs no initial members.
+        return ResumePoint.decode(readBackupPosition(backupDirectory), List.of());
     }
 
     /**

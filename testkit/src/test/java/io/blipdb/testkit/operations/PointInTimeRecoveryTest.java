@@ -155,6 +155,7 @@ class PointInTimeRecoveryTest {
     void historyThatARollbackOfTheWholeClusterAbandonedIsKeptApart() throws Exception {
         Path archive = Files.createDirectory(directory.resolve("archive"));
         Path copy = directory.resolve("copy");
+        Path abandonedBackup = directory.resolve("abandoned-backup");
         Path backup = directory.resolve("backup");
         String query = "SELECT id FROM shop.bookings";
         try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
@@ -171,6 +172,7 @@ class PointInTimeRecoveryTest {
             for (int id = 0; id < 50; id++) {
                 executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
             }
+            runBlipDb(0, "backup", "create", formatConfigOption(node), abandonedBackup);
             waitUntilArchived(node);
             node.stop();
 
@@ -194,6 +196,20 @@ class PointInTimeRecoveryTest {
             assertThat(readStatus(node, "blipdb_archive_gap_seqno"))
                     .as("the report outlasts a restart")
                     .isPositive();
+
+            // The new history is first behind the abandoned backup's seqno, and then beyond it.
+            for (int firstId : new int[] {200, 400}) {
+                assertThat(runBlipDb(1, "backup", "prune-archive", formatConfigOption(node), abandonedBackup))
+                        .contains("another history");
+                for (int id = firstId; id < firstId + 200; id++) {
+                    executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
+                }
+                waitUntilArchived(node);
+            }
+            assertThat(runBlipDb(
+                            1, "backup", "restore", config, abandonedBackup, "--archive", archive, "--until-seqno", 400))
+                    .contains("another history");
+            runBlipDb(0, "backup", "prune-archive", formatConfigOption(node), backup);
         }
     }
 

@@ -1,0 +1,87 @@
+package io.blipdb.server.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.hash.Hashing;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.storage.Directories;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an archive continues a backup. A cluster that is rolled back reuses its id, seqnos and epochs, so a
+ * backup has the digest of the log entry at its resume point.
+ */
+public record BackupHistory(Path backup, ResumePoint point) {
+    private static final String DIGEST_FILE_NAME = "log-entry.sha256";
+
+    /** Adds the digest of {@code entry}, the log's entry at {@code point}, to the backup. */
+    public void writeDigest(LogEntry entry) {
+        Directories.executeUnchecked(() -> Files.writeString(backup.resolve(DIGEST_FILE_NAME), computeDigest(entry)));
+        Directories.syncDirectory(backup);
+    }
+
+    /** Throws if the backup belongs to another history than {@code archive}. */
+    public void checkArchive(Path archive) throws IOException {
+        ArchiveLayout.checkClusterDirectory(archive, point.decodeMembership().clusterId());
+        LogEntry entry = findEntry(archive);
+        for (Path abandonedArchive : ArchiveLayout.listAbandonedArchives(archive)) {
+            LogEntry abandonedEntry = findEntry(abandonedArchive);
+            checkArgument(
+                    abandonedEntry == null
+                            || !matchesBackup(abandonedEntry)
+                            || (entry != null && computeDigest(entry).equals(computeDigest(abandonedEntry))),
+                    "the backup precedes a rollback of the cluster, and %s holds another history; its own archive is %s",
+                    archive,
+                    abandonedArchive);
+        }
+        checkArgument(
+                entry == null || matchesBackup(entry),
+                "%s holds another history than the backup: seqno %s differs in its epoch, or from the backup's %s",
+                archive,
+                point.position().seqno(),
+                DIGEST_FILE_NAME);
+    }
+
+    /** A backup has no digest if an earlier release made it, or a node whose log began after its resume point. */
+    private boolean matchesBackup(LogEntry entry) throws IOException {
+        Path digestFile = backup.resolve(DIGEST_FILE_NAME);
+        return entry.epoch() == point.position().epoch()
+                && (Files.notExists(digestFile)
+                        || Files.readString(digestFile, ISO_8859_1).equals(computeDigest(entry)));
+    }
+
+    private @Nullable LogEntry findEntry(Path archive) throws IOException {
+        long seqno = point.position().seqno();
+        Map<String, Path> filesByMember = new TreeMap<>();
+        for (Path file : ArchiveLayout.listFiles(
+                List.of(archive), point.decodeMembership().clusterId(), ArchiveLayout.ENTRIES_SUFFIX)) {
+            if (ArchiveLayout.parseNumber(file) <= seqno) {
+                filesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
+            }
+        }
+        for (Path file : filesByMember.values()) {
+            try (var reader = new RecordReader(file)) {
+                for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
+                    LogEntry entry = ArchiveLayout.decodeEntry(record);
+                    if (entry.seqno() == seqno) {
+                        return entry;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private static String computeDigest(LogEntry entry) {
+        return Hashing.sha256().hashBytes(ArchiveLayout.encodeEntry(entry)).toString();
+    }
+}
