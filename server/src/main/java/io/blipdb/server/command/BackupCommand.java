@@ -1,10 +1,10 @@
 package io.blipdb.server.command;
 
-import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.server.archive.ArchivePruner;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
+import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import java.io.IOException;

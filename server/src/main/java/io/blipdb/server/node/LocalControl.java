@@ -5,14 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.server.archive.BackupHistory;
-import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.GroupStatus.MemberStatus;
 import io.blipdb.group.Member;
+import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.admin.NodeControl;
+import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.storage.rocks.Backups;
 import java.nio.file.Path;

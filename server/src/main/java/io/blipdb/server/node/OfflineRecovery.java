@@ -2,7 +2,6 @@ package io.blipdb.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
@@ -13,6 +12,7 @@ import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.LogImporter;
 import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.server.archive.ArchiveReader;
+import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.rocks.Backups;

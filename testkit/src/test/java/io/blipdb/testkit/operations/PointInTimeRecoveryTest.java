@@ -207,7 +207,15 @@ class PointInTimeRecoveryTest {
                 waitUntilArchived(node);
             }
             assertThat(runBlipDb(
-                            1, "backup", "restore", config, abandonedBackup, "--archive", archive, "--until-seqno", 400))
+                            1,
+                            "backup",
+                            "restore",
+                            config,
+                            abandonedBackup,
+                            "--archive",
+                            archive,
+                            "--until-seqno",
+                            400))
                     .contains("another history");
             runBlipDb(0, "backup", "prune-archive", formatConfigOption(node), backup);
         }
