@@ -13,9 +13,9 @@ Its promotion takes the locks over and keeps its snapshot, so there is no second
 
 - The original's locks are gone, for example by a `ROLLBACK` in flight.
 - The request in flight has committed. The router asks for that with a fence that leaves the stream open.
-- The channel has failed for 90% of `eviction_timeout`. The session then leaves with 1213, in time to keep its named locks.
+- The fault has [outlasted any blip](bug-long-cut-fails-routed-writer.md). The session then leaves with 1213, and keeps its named locks.
 
 **Tests.** `LockHolderMoveTest`. `SessionMoveFaultTest.replayDiffersIfAnotherSessionHasTakenTheLock` expected 1213 after a blip, and now expects it after a crash.
 
-**Cost.** Such a transaction, and those that need its rows, wait for the end of the blip, or 9 s for a node that stays silent. The takeover follows the replay instead of preceding it.
+**Cost.** Such a transaction, and those that need its rows, wait for the end of the blip, or 10 s for a node that stays silent. The takeover follows the replay instead of preceding it.
 `READY` and `PROBED` have a further field and `Progress` a further flag, which release 0.2.0 ignores; its routers keep the bug.

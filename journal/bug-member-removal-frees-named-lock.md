@@ -12,4 +12,4 @@ No verdict depends on this, so it needs no cluster version.
 
 **Test.** `LockHolderMoveTest.namedLockOfARemovedMemberAwaitsItsTakeover`.
 
-**Cost.** A row does not tell whether its session is routed, so the named locks of the member's direct sessions last that long too. The transaction still gets 1213 if its replay differs.
+**Cost.** The named locks of the member's direct sessions lasted that long too, until [rows recorded whether their session is routed](bug-waiting-transaction-loses-named-lock.md). The transaction still gets 1213 if its replay differs.

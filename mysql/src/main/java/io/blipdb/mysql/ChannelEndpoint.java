@@ -65,6 +65,10 @@ final class ChannelEndpoint implements FrameListener {
     private long seenFenceNumber;
     private long tickCount;
     private long silenceMillis;
+
+    /** The result of {@link #countAcceptedChannels} when the current silence began. */
+    private int initialChannelCount;
+
     private boolean isOpening;
     private boolean isDrainAcknowledged;
     private long inputCount;
@@ -84,6 +88,7 @@ final class ChannelEndpoint implements FrameListener {
         // With a fixed delay, the time for which this process is paused does not count as the router's silence.
         ticks = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         loop.getChannels().add(this);
+        loop.getResources().acceptedRouterSubjects().add(router.subject());
     }
 
     long getId() {
@@ -243,6 +248,9 @@ final class ChannelEndpoint implements FrameListener {
     }
 
     private void onTick() {
+        if (silenceMillis == 0) {
+            initialChannelCount = countAcceptedChannels();
+        }
         silenceMillis += TICK_MILLIS;
         Fence fence = channels.findFence(id);
         if (silenceMillis > MAX_SILENCE_MILLIS || (signer != null && fence == null)) {
@@ -251,8 +259,7 @@ final class ChannelEndpoint implements FrameListener {
             openChannel();
         } else {
             abandonFencedStreams(requireNonNull(fence));
-            if (silenceMillis
-                    > loop.getResources().engine().getEvictionTimeout().toMillis()) {
+            if (isSilenceExpired()) {
                 Set<Long> blockingLockIds = loop.getResources().engine().listBlockingLockIds();
                 listStreams().forEach(stream -> stream.releaseLocks(blockingLockIds));
                 listStreams().forEach(StreamTransport::expireDepartureChecks);
@@ -267,6 +274,17 @@ final class ChannelEndpoint implements FrameListener {
                 sendMembersIfChanged();
             }
         }
+    }
+
+    private boolean isSilenceExpired() {
+        return TimeUnit.MILLISECONDS.toNanos(silenceMillis)
+                > Ping.computeSilenceTimeoutNanos(
+                        loop.getResources().engine().getEvictionTimeout().toNanos(),
+                        countAcceptedChannels() != initialChannelCount);
+    }
+
+    private int countAcceptedChannels() {
+        return loop.getResources().acceptedRouterSubjects().count(router.subject());
     }
 
     /** Each attempt has a new id, so that a delayed one cannot reopen a channel that was closed. */

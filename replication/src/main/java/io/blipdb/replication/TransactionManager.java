@@ -60,7 +60,7 @@ public interface TransactionManager {
     /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
     boolean isMemberInView(int memberId);
 
-    /** Returns whether the member has left the view by its removal, less than the eviction timeout ago. */
+    /** Returns whether the member was removed from the view less than the eviction timeout ago. */
     boolean isMemberRecentlyRemoved(int memberId);
 
     /** Returns the lowest seqno that a reachable member of the view is known to have applied. */

@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.protocol.FrameListener;
@@ -29,6 +30,7 @@ public final class SocketlessServer {
                         engine,
                         new MySqlServerOptions(ADDRESS, 1, MAX_CONNECTIONS, null, false, null),
                         connectionCount,
+                        ConcurrentHashMultiset.create(),
                         MoreExecutors.newDirectExecutorService()));
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The members that have left the view by their removal, which follows neither a drain nor a timeout. Thread-safe. */
+/** The members that were removed from the view, for whatever reason. Thread-safe. */
 public final class RecentRemovals {
     private final Group group;
     private final Ticker ticker;
@@ -27,9 +27,7 @@ public final class RecentRemovals {
     /** Must precede the publication of the view with {@code nextMemberIds}. */
     void recordViewChange(List<Integer> previousMemberIds, List<Integer> nextMemberIds) {
         for (int memberId : previousMemberIds) {
-            if (!nextMemberIds.contains(memberId)
-                    && group.getStatus().members().stream()
-                            .noneMatch(status -> status.member().id() == memberId)) {
+            if (!nextMemberIds.contains(memberId)) {
                 removalNanosByMemberId.put(memberId, ticker.read());
             }
         }

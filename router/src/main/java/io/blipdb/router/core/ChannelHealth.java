@@ -20,6 +20,9 @@ final class ChannelHealth {
     private double latencyNanos;
     private boolean isPrimary;
 
+    /** Whether the node has accepted another connection since the latest heartbeat. */
+    private boolean hasReconnected;
+
     /** Returns whether a ping should be sent, and records it if so. */
     boolean tryStartPing(long nowNanos) {
         return pendingPingNanos.size() < Ping.MAX_PENDING_COUNT && pendingPingNanos.add(nowNanos);
@@ -37,6 +40,7 @@ final class ChannelHealth {
         // When a stall of the whole cluster ends, nodes may report that one heartbeat apart.
         barrierWaitNanos = Math.min(heartbeat.pendingBarrierNanos(), newHeartbeat.pendingBarrierNanos());
         heartbeat = newHeartbeat;
+        hasReconnected = false;
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
         long sampleNanos = Math.min(nowNanos - pingNanos + barrierNanos, MAX_SAMPLE_NANOS);
@@ -46,6 +50,14 @@ final class ChannelHealth {
     /** A response has shown that the node is outside the primary component, before its next heartbeat does. */
     void recordRefusal() {
         isPrimary = false;
+    }
+
+    void recordReconnection() {
+        hasReconnected = true;
+    }
+
+    boolean isSilenceExpired(long evictionTimeoutNanos, long nowNanos) {
+        return getPingWaitNanos(nowNanos) >= Ping.computeSilenceTimeoutNanos(evictionTimeoutNanos, hasReconnected);
     }
 
     /** Returns the age of the oldest unanswered ping. */

@@ -111,9 +111,9 @@ final class NodeChannel implements FrameListener {
         return !health.isPrimary() || (isLagging && router.getNowNanos() - lagStartNanos >= minLagNanos);
     }
 
-    /** Returns whether the node's sessions have at most a tenth of the eviction timeout left to take their locks along. */
-    boolean isEvictionImminent() {
-        return hasFailedFor(evictionTimeoutNanos - evictionTimeoutNanos / 10);
+    /** Returns whether the fault has outlasted any blip. A node that lags but answers reports that itself. */
+    boolean isBlipExceeded() {
+        return !health.isPrimary() || health.isSilenceExpired(evictionTimeoutNanos, router.getNowNanos());
     }
 
     void setLagging(boolean lagging) {
@@ -219,6 +219,11 @@ final class NodeChannel implements FrameListener {
             case MEMBERS -> router.onMembers(Fields.readList(body, NodeAddress::readFrom));
             default -> throw new IllegalArgumentException("a node sent " + type + " without a stream");
         }
+    }
+
+    @Override
+    public void onConnected() {
+        router.onNodeConnected(node);
     }
 
     @Override

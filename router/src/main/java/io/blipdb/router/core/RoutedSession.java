@@ -460,7 +460,7 @@ public final class RoutedSession {
 
     /** Returns whether the open transaction stays on the failing {@code channel} unless a probe matches. */
     private boolean canWaitFor(NodeChannel channel) {
-        return image.canProbe() && (image.hasOnlyRead() || !channel.isEvictionImminent());
+        return image.canProbe() && (image.hasOnlyRead() || !channel.isBlipExceeded());
     }
 
     /** Returns whether another node can continue the session once its transaction on this stream is lost anyway. */

@@ -170,6 +170,14 @@ public final class RouterCore {
         pool.setMembers(members);
     }
 
+    void onNodeConnected(NodeAddress node) {
+        for (NodeChannel channel : pool.getChannels()) {
+            if (channel.getNode().equals(node)) {
+                channel.getHealth().recordReconnection();
+            }
+        }
+    }
+
     void onFenceReply(FenceReply reply) {
         for (NodeChannel channel : pool.getChannels()) {
             if (channel.getId() == reply.channelId()) {

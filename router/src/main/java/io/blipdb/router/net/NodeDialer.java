@@ -49,7 +49,7 @@ record NodeDialer(
         channel.config().setAllocator(PooledByteBufAllocator.DEFAULT).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         FrameHandler frames = new FrameHandler(channel, _ -> listener, failure -> log.recordFailure(node, failure));
-        channel.pipeline().addLast(new GreetingReader(this, node), frames);
+        channel.pipeline().addLast(new GreetingReader(() -> startTls(channel, node, listener)), frames);
         eventLoop.register(channel);
         resolverExecutor.execute(() -> channel.connect(new InetSocketAddress(node.host(), node.port()))
                 .addListener(attempt -> {
@@ -61,24 +61,25 @@ record NodeDialer(
         return frames;
     }
 
-    private void startTls(Channel channel, NodeAddress node) {
+    private void startTls(Channel channel, NodeAddress node, FrameListener listener) {
         channel.writeAndFlush(ChannelHandshake.createRequestPacket());
         SslHandler handler = tlsContext.newHandler(channel.alloc(), handshakeExecutor);
         handler.setCloseNotifyFlushTimeoutMillis(1);
         channel.pipeline().addFirst(handler);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
-                checkSubject(channel, node, handler);
+                checkSubject(channel, node, handler, listener);
             } else {
                 log.recordFailure(node, handshake.cause());
             }
         });
     }
 
-    private void checkSubject(Channel channel, NodeAddress node, SslHandler handler) throws SSLPeerUnverifiedException {
+    private void checkSubject(Channel channel, NodeAddress node, SslHandler handler, FrameListener listener) throws SSLPeerUnverifiedException {
         String subject = handler.engine().getSession().getPeerPrincipal().getName();
         if (subject.equals("CN=" + node.name())) {
             log.recordSuccess(node);
+            listener.onConnected();
         } else {
             channel.pipeline().fireExceptionCaught(new IOException("the certificate there belongs to " + subject));
         }
@@ -86,12 +87,10 @@ record NodeDialer(
 
     /** Consumes the node's MySQL greeting, and then removes itself. */
     private static final class GreetingReader extends ByteToMessageDecoder {
-        private final NodeDialer dialer;
-        private final NodeAddress node;
+        private final Runnable greetingHandler;
 
-        GreetingReader(NodeDialer dialer, NodeAddress node) {
-            this.dialer = dialer;
-            this.node = node;
+        GreetingReader(Runnable greetingHandler) {
+            this.greetingHandler = greetingHandler;
         }
 
         @Override
@@ -112,7 +111,7 @@ record NodeDialer(
                         && payload.getUnsignedShortLE(1) != TOO_MANY_CONNECTIONS_ERROR) {
                     throw new IOException(payload.skipBytes(ERROR_PREFIX_BYTES).toString(UTF_8));
                 }
-                dialer.startTls(context.channel(), node);
+                greetingHandler.run();
                 context.pipeline().remove(this);
             }
         }

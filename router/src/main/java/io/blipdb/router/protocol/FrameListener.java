@@ -10,6 +10,9 @@ public interface FrameListener {
      */
     void onFrame(FrameType type, int streamId, ByteBuf body);
 
+    /** Tells the dialing side that the TLS handshake has ended. {@link FrameType#READY} also needs a commit. */
+    default void onConnected() {}
+
     void onWritable();
 
     void onClosed();

@@ -12,6 +12,14 @@ public record Ping(int pendingCount) {
     /** Bounds what is queued for a silent node. Release 0.2.0 has the same bound, and sends no {@code pendingCount}. */
     public static final int MAX_PENDING_COUNT = 8;
 
+    /**
+     * Returns how long either end of a silent channel preserves its transactions. If the router {@code hasReconnected}
+     * to the node during the silence, a partition has ended, and TCP's exponential backoff can last as long again.
+     */
+    public static long computeSilenceTimeoutNanos(long evictionTimeoutNanos, boolean hasReconnected) {
+        return hasReconnected ? 2 * evictionTimeoutNanos : evictionTimeoutNanos;
+    }
+
     public static Ping readFrom(ByteBuf source) {
         return new Ping(source.isReadable() ? source.readUnsignedByte() : MAX_PENDING_COUNT);
     }

@@ -67,6 +67,7 @@ public final class SessionMigration {
     /** Lets the session's transactions pass their row locks to another node. It must precede the login or import. */
     public void allowMoves() {
         isRouted = true;
+        userLocks.allowMoves();
     }
 
     /**

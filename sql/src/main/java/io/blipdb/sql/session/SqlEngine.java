@@ -98,10 +98,9 @@ public final class SqlEngine implements AutoCloseable {
         namedLocks = new NamedLockService(
                 transactionManager,
                 Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID),
-                true,
                 catalogService::hasRunningChange);
         tableLocks =
-                new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), false, (_, _) -> false);
+                new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), (_, _) -> false);
         spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());

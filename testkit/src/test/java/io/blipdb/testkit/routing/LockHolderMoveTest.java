@@ -119,6 +119,79 @@ class LockHolderMoveTest {
         assertThat(router.tryRequest(holder, "COMMIT").errorNumber()).isEqualTo(1213);
     }
 
+    /** After a cut of 7 s, TCP's exponential backoff delays the next retransmission until about 13 s. */
+    @Test
+    void holderWhoseReplayDiffersOutlastsTheRetransmissionDelay() {
+        beginTransaction(LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+        var otherRouter = new ScriptedRouter("other", cluster);
+        CompletableFuture<Response> wait =
+                ScriptedRouter.sendCommand(otherRouter.openClient(), COM_QUERY, "USE shop; BEGIN; " + LOCK_QUERY);
+
+        Runnable resume = router.stallChannels();
+        cluster.runFor(Duration.ofSeconds(13));
+        resume.run();
+
+        assertThat(wait).isNotDone();
+        router.executeRequest(holder, "UPDATE seat SET status = 9 WHERE id = 1; COMMIT");
+        assertThat(otherRouter.awaitResponse(wait).errorNumber()).isZero();
+    }
+
+    @Test
+    void holderLeavesAChannelThatStaysSilentAfterAReconnection() {
+        beginTransaction(LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+
+        var _ = router.stallChannels();
+        CompletableFuture<Response> commit = ScriptedRouter.sendCommand(holder, COM_QUERY, "COMMIT");
+        cluster.runFor(Duration.ofSeconds(21));
+
+        assertThat(commit).isCompletedWithValueMatching(response -> response.errorNumber() == 1213);
+    }
+
+    @Test
+    void holderWhoseReplayDiffersWaitsWhileItsNodeAnswersAsPrimary() {
+        beginTransaction(LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+
+        Runnable healAction = cluster.getNodes()
+                .getContext()
+                .network()
+                .impairLinks(
+                        (senderId, receiverId) -> senderId == nodeId || receiverId == nodeId,
+                        link -> link.dropPackets(100));
+        cluster.runFor(Duration.ofMillis(9300));
+        healAction.run();
+
+        assertLockLastsUntilCommit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namedLockOutlastsAnEvictionDuringAPauseOfTheRouter(boolean isNodeResumed) throws InterruptedException {
+        beginTransaction("DO GET_LOCK('job', 0)", LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+        Runnable resumeNode = pauseNode();
+        cluster.runFor(Duration.ofSeconds(8));
+        Runnable resumeRouter = router.pause();
+        cluster.runFor(Duration.ofSeconds(4));
+        if (isNodeResumed) {
+            resumeNode.run();
+            // The node reconciles its named locks every 250 ms of real time.
+            for (int index = 0; index < 10; index++) {
+                cluster.runFor(Duration.ofMillis(300));
+                Thread.sleep(100);
+            }
+        }
+
+        var otherRouter = new ScriptedRouter("other", cluster);
+        assertThat(otherRouter.executeRequest(otherRouter.openClient(), "SELECT IS_FREE_LOCK('job')"))
+                .containsExactly("0");
+        resumeRouter.run();
+        assertThat(router.tryRequest(holder, "COMMIT").errorNumber()).isEqualTo(1213);
+        assertThat(router.executeRequest(holder, "SELECT RELEASE_LOCK('job')")).containsExactly("1");
+    }
+
     /** The delays cover the wait for the fence and the takeover. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 8, 10})

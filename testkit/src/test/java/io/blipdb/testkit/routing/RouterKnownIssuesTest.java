@@ -114,42 +114,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    /** After a cut of 7 s, TCP's exponential backoff delays the next retransmission until about 13 s. */
-    @Test
-    @ExpectedFailure(issue = "long_cut_fails_routed_writer", message = "the error of the commit.*but was: 1213")
-    void writerWhoseReplayDiffersOutlastsTheRetransmissionDelay() {
-        SimulatedClient writer = router.openClient();
-        router.executeRequest(writer, "BEGIN; UPDATE shop.seat SET price = 200 WHERE id = 1");
-        Runnable resume =
-                ProcessFaults.stallDevice(cluster.getRoute(findNodeId(writer)).requests());
-        cluster.runFor(Duration.ofSeconds(13));
-        resume.run();
-
-        assertThat(router.tryRequest(writer, "COMMIT").errorNumber())
-                .as("the error of the commit")
-                .isZero();
-    }
-
-    @Test
-    @ExpectedFailure(
-            issue = "waiting_transaction_loses_named_lock",
-            message = "IS_FREE_LOCK after the eviction.*but was: \"1\"")
-    void namedLockOfAWaitingWriterOutlastsAnEviction() {
-        SimulatedClient holder = router.openClient();
-        router.executeRequest(holder, "DO GET_LOCK('job', 0); BEGIN; UPDATE shop.seat SET price = 200 WHERE id = 1");
-        var _ = ProcessFaults.pauseNode(findNode(holder));
-        cluster.runFor(Duration.ofSeconds(8));
-        var _ = router.pause();
-        cluster.runFor(Duration.ofSeconds(4));
-        var otherRouter = new ScriptedRouter("other", cluster);
-
-        assertThat(otherRouter
-                        .executeRequest(otherRouter.openClient(), "SELECT IS_FREE_LOCK('job')")
-                        .getFirst())
-                .as("IS_FREE_LOCK after the eviction")
-                .isEqualTo("0");
-    }
-
     private SimulatedNode findNode(SimulatedClient client) {
         return cluster.getNodes().getNode(findNodeId(client));
     }

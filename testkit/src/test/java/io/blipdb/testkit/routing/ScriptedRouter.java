@@ -90,6 +90,14 @@ final class ScriptedRouter {
         return router.pause();
     }
 
+    /** Stalls the existing channels but no later one, as TCP's backoff does, and returns the action that ends that. */
+    Runnable stallChannels() {
+        List<Runnable> resumeActions = router.getChannels().stream()
+                .map(channel -> ProcessFaults.stallDevice(channel.getConnectionGate()))
+                .toList();
+        return () -> resumeActions.forEach(Runnable::run);
+    }
+
     RouterStatus getStatus() {
         return router.getCore().getStatus();
     }

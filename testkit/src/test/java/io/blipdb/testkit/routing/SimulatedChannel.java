@@ -23,6 +23,7 @@ final class SimulatedChannel {
     private final SqlProcess node;
     private final End routerEnd;
     private final End nodeEnd;
+    private final Gate connectionGate = new Gate();
 
     /** The id in the registry, or 0 until the router has learned it. */
     private long id;
@@ -41,7 +42,10 @@ final class SimulatedChannel {
         routerEnd = new End(router.getThread(), route.responses());
         routerEnd.listener = listener;
         nodeEnd = new End(node.getEventLoop(), route.requests());
-        nodeEnd.deliverEvent(() -> nodeEnd.listener = node.acceptChannel(router.toString(), nodeEnd));
+        nodeEnd.deliverEvent(() -> {
+            routerEnd.deliverEvent(listener::onConnected);
+            nodeEnd.listener = node.acceptChannel(router.toString(), nodeEnd);
+        });
     }
 
     /** The path between the routers and one node. */
@@ -57,6 +61,11 @@ final class SimulatedChannel {
 
     boolean isClosedAtRouter() {
         return routerEnd.isClosed;
+    }
+
+    /** Returns the gate of both directions of this connection alone. */
+    Gate getConnectionGate() {
+        return connectionGate;
     }
 
     /** Tells the router, once, if the node's process has ended. */
@@ -126,7 +135,7 @@ final class SimulatedChannel {
             inboundEvents.add(event);
             scheduler.scheduleAfter(
                     scheduler.drawNanos(0.1, 2),
-                    () -> inboundGate.runWhenOpen(() -> thread.execute(inboundEvents.remove())));
+                    () -> connectionGate.runWhenOpen(() -> inboundGate.runWhenOpen(() -> thread.execute(inboundEvents.remove()))));
         }
 
         private End getPeer() {

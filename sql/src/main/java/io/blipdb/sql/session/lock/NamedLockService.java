@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One node's part of the named locks. A lock is a replicated row, taken by a certified transaction, so a blip or a
  * sequencer handover can neither lose it nor grant it twice. A row counts only while its member is in the view or its
- * session may be leaving a removed member, and each member deletes the rows that none of its sessions claims, such as those of its previous process.
+ * routed session may still take it over, and each member deletes the rows that none of its sessions claims, such as
+ * those of its previous process.
  */
 public final class NamedLockService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NamedLockService.class);
@@ -52,7 +53,6 @@ public final class NamedLockService implements AutoCloseable {
 
     private final TransactionManager transactionManager;
     private final byte[] keyPrefix;
-    private final boolean areLocksMovable;
     private final BiPredicate<Transaction, Long> retainsLocks;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
@@ -64,15 +64,12 @@ public final class NamedLockService implements AutoCloseable {
     /**
      * The key of each lock is {@code keyPrefix} followed by its name.
      *
-     * @param areLocksMovable whether a routed session takes these locks to its next node
      * @param retainsLocks tells whether the rows of a connection id stay valid without their session and member
      */
     public NamedLockService(
             TransactionManager transactionManager,
             byte[] keyPrefix,
-            boolean areLocksMovable,
             BiPredicate<Transaction, Long> retainsLocks) {
-        this.areLocksMovable = areLocksMovable;
         this.retainsLocks = retainsLocks;
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
@@ -167,7 +164,7 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     LockRecord createRecord(SessionLocks owner) {
-        return new LockRecord(transactionManager.getLocalMemberId(), owner.getConnectionId(), owner.getMoveCount());
+        return new LockRecord(transactionManager.getLocalMemberId(), owner.getConnectionId(), owner.getMoveCount(), owner.isMovable());
     }
 
     /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
@@ -198,7 +195,7 @@ public final class NamedLockService implements AutoCloseable {
     /** Blocks until the locks of all sessions that have left this node are taken over or have expired. */
     public void awaitTakeovers() {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (claims.values().stream().anyMatch(claim -> claim.owner().isMoving())
+        while (claims.values().stream().anyMatch(claim -> claim.owner().isMoving() && !claim.owner().hasLeftPrimary())
                 && stopwatch.elapsed().compareTo(TAKEOVER_TIMEOUT) < 0) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(RECONCILE_INTERVAL_MILLIS));
         }
@@ -271,10 +268,13 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     private void discardClaimIfLost(String name, Claim claim) {
-        if (claim.acquisitionNumber() > 0
-                && (claim.owner().hasLeftPrimary() || isTakenOver(name))
-                && claims.remove(name, claim)) {
-            claim.owner().reportLockLoss();
+        SessionLocks owner = claim.owner();
+        if (claim.acquisitionNumber() > 0 && (owner.hasLeftPrimary() || isTakenOver(name))) {
+            // The end of a routed session removes its claim, after the time for a takeover if it can move.
+            boolean keepsClaim = owner.isMovable() && !isTakenOver(name);
+            if (keepsClaim ? claim.equals(claims.get(name)) : claims.remove(name, claim)) {
+                owner.reportLockLoss();
+            }
         }
     }
 
@@ -337,7 +337,7 @@ public final class NamedLockService implements AutoCloseable {
     private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
         return readRecord(transaction, name)
                 .filter(lock -> transactionManager.isMemberInView(lock.memberId())
-                        || (areLocksMovable && transactionManager.isMemberRecentlyRemoved(lock.memberId()))
+                        || (lock.isMovable() && transactionManager.isMemberRecentlyRemoved(lock.memberId()))
                         || retainsLocks.test(transaction, lock.connectionId()));
     }
 

@@ -37,6 +37,7 @@ public final class SessionLocks {
     private final Multiset<String> heldNames = HashMultiset.create();
     private final SessionMemory memory = new SessionMemory();
     private volatile long initialPrimaryLossCount;
+    private volatile boolean isMovable;
     private volatile boolean isMoving;
     private volatile int moveCount;
 
@@ -183,6 +184,11 @@ public final class SessionLocks {
         }
     }
 
+    /** Makes later locks outlast the eviction of this node, so that a router can take them to another one. */
+    public void allowMoves() {
+        isMovable = true;
+    }
+
     /** Sets the number of the move that has brought the connection to this node. */
     public void setMoveCount(int moveCount) {
         this.moveCount = moveCount;
@@ -226,6 +232,10 @@ public final class SessionLocks {
 
     long getConnectionId() {
         return connectionId;
+    }
+
+    boolean isMovable() {
+        return isMovable;
     }
 
     boolean isMoving() {
