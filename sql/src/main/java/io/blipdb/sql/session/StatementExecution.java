@@ -330,6 +330,14 @@ final class StatementExecution {
         return Phase.BEGIN;
     }
 
+    private CompletableFuture<?> beginWithBarrier(Plan plan) {
+        boolean isQuery = plan.syntax() instanceof Query;
+        boolean isRefusedWrite = plan.needsWriteAccess() && transaction.getCharacteristics().readOnly();
+        return takesFirstSnapshot && (plan.readsOnlyMetadata() || isRefusedWrite)
+                ? transaction.beginStatementWithoutTakeover(isQuery)
+                : transaction.beginStatement(isQuery);
+    }
+
     private Phase begin() {
         if (planningError != null) {
             session.getRecorder().clear();
@@ -354,7 +362,7 @@ final class StatementExecution {
             canSpeculate = false;
             boolean skipsBarrier = isSpeculative
                     || (!predictsLongExecution && plan.locksRows() && transaction.tryBeginLockingStatement());
-            awaitedFuture = skipsBarrier ? null : transaction.beginStatement(plan.syntax() instanceof Query);
+            awaitedFuture = skipsBarrier ? null : beginWithBarrier(plan);
             transaction
                     .getTransaction()
                     .setStatementKind(
@@ -406,13 +414,9 @@ final class StatementExecution {
         } else if (request.getPlan().syntax() instanceof SessionStatement.Rollback) {
             awaitedFuture = transaction.getLockRelease();
         }
-        if (takesFirstSnapshot
-                && !ownsTransaction
-                && request.getPlan().readsOnlyMetadata()
-                && request.findReplay() == null) {
-            // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows. A replay
-            // would lose the row locks that it has kept.
-            transaction.discardSnapshot();
+        if (takesFirstSnapshot && !ownsTransaction && request.getPlan().readsOnlyMetadata()) {
+            // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
+            transaction.undoFirstStatement();
         }
         if (ownsTransaction && request.getPlan().syntax() instanceof ShowStatement show && !show.isTransactional()) {
             transaction.keepCharacteristics();
@@ -635,11 +639,13 @@ final class StatementExecution {
                 transaction.keepCharacteristics();
             }
             transaction.rollback();
-        } else if (!transaction.hasSnapshot()
-                || (isRefusedWrite && takesFirstSnapshot && request.findReplay() == null)) {
+        } else if (!transaction.hasSnapshot()) {
             transaction.discardSnapshot();
         } else {
             transaction.getTransaction().cancelStatement();
+            if (isRefusedWrite && takesFirstSnapshot) {
+                transaction.undoFirstStatement();
+            }
         }
         attempt.restoreAutocommit();
         StatementTrace trace = attempt.recordOutcome(error);

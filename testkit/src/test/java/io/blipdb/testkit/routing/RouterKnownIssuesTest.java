@@ -99,21 +99,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"DESCRIBE shop.seat", "DELETE FROM shop.seat"})
-    @ExpectedFailure(issue = "initial_savepoint_fails_replay", message = "the error of the read.*but was: 1213")
-    void transactionThatBeginsWithASavepointOutlivesTheCrashOfItsNode(String statement) {
-        SimulatedClient client = router.openClient();
-        SimulatedNode node = findNode(client);
-        router.executeRequest(client, "SET autocommit = 0, SESSION transaction_read_only = 1; SAVEPOINT nested");
-        var _ = router.tryRequest(client, statement);
-        node.kill();
-
-        assertThat(router.tryRequest(client, "SELECT price FROM shop.seat").errorNumber())
-                .as("the error of the read")
-                .isZero();
-    }
-
     private SimulatedNode findNode(SimulatedClient client) {
         return cluster.getNodes().getNode(findNodeId(client));
     }

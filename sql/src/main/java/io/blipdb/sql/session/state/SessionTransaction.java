@@ -60,6 +60,10 @@ public final class SessionTransaction {
     private @Nullable Transaction retry;
 
     private boolean hasSnapshot;
+
+    /** Whether {@code transaction} began with the row locks of an execution that had a conflict. */
+    private boolean hasInheritedLocks;
+
     private boolean isInFirstStatement;
     private CompletableFuture<?> lockRelease = COMPLETED;
     private boolean isExplicit;
@@ -314,6 +318,11 @@ public final class SessionTransaction {
         return takeover == null ? prepared.beginStatement() : takeover.thenCompose(_ -> prepared.beginStatement());
     }
 
+    /** Like {@link #beginStatement}, for one that locks no row and may end in {@link #undoFirstStatement}. */
+    public CompletableFuture<?> beginStatementWithoutTakeover(boolean isQuery) {
+        return prepareTransaction(isQuery).beginStatement();
+    }
+
     /** See {@link Transaction#tryBeginLockingStatement}. */
     public boolean tryBeginLockingStatement() {
         return !isAutocommitted()
@@ -332,6 +341,7 @@ public final class SessionTransaction {
         isInFirstStatement = !hasSnapshot;
         if (transaction == null) {
             characteristics = getCharacteristics();
+            hasInheritedLocks = retry != null;
             transaction = retry == null ? transactionManager.begin(characteristics.isolationLevel(), eventLoop) : retry;
             if (retry == null && moveCount != NEVER_MOVES && !isAutocommitted()) {
                 transaction.setLockOwner(lockOwnerId, moveCount);
@@ -486,6 +496,17 @@ public final class SessionTransaction {
     public void discardSnapshot() {
         if (transaction != null) {
             recordRelease(getTransaction().rollback());
+            transaction = null;
+            hasSnapshot = false;
+        }
+    }
+
+    /** Like {@link #discardSnapshot}, but a replay after a conflict keeps its row locks for its next statement. */
+    public void undoFirstStatement() {
+        if (!hasInheritedLocks) {
+            discardSnapshot();
+        } else if (!isExplicit) {
+            retry = transaction;
             transaction = null;
             hasSnapshot = false;
         }
