@@ -75,7 +75,8 @@ record NodeDialer(
         });
     }
 
-    private void checkSubject(Channel channel, NodeAddress node, SslHandler handler, FrameListener listener) throws SSLPeerUnverifiedException {
+    private void checkSubject(Channel channel, NodeAddress node, SslHandler handler, FrameListener listener)
+            throws SSLPeerUnverifiedException {
         String subject = handler.engine().getSession().getPeerPrincipal().getName();
         if (subject.equals("CN=" + node.name())) {
             log.recordSuccess(node);

@@ -11,7 +11,11 @@ import java.nio.ByteBuffer;
 public record LockRecord(int memberId, long connectionId, int moveCount, boolean isMovable) {
     public static LockRecord decode(byte[] value) {
         ByteBuffer buffer = ByteBuffer.wrap(value);
-        return new LockRecord(buffer.getInt(), buffer.getLong(), buffer.hasRemaining() ? buffer.getInt() : 0, buffer.hasRemaining() && buffer.get() != 0);
+        return new LockRecord(
+                buffer.getInt(),
+                buffer.getLong(),
+                buffer.hasRemaining() ? buffer.getInt() : 0,
+                buffer.hasRemaining() && buffer.get() != 0);
     }
 
     public byte[] encode() {

@@ -99,8 +99,7 @@ public final class SqlEngine implements AutoCloseable {
                 transactionManager,
                 Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID),
                 catalogService::hasRunningChange);
-        tableLocks =
-                new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), (_, _) -> false);
+        tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), (_, _) -> false);
         spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());

@@ -332,7 +332,8 @@ final class StatementExecution {
 
     private CompletableFuture<?> beginWithBarrier(Plan plan) {
         boolean isQuery = plan.syntax() instanceof Query;
-        boolean isRefusedWrite = plan.needsWriteAccess() && transaction.getCharacteristics().readOnly();
+        boolean isRefusedWrite =
+                plan.needsWriteAccess() && transaction.getCharacteristics().readOnly();
         return takesFirstSnapshot && (plan.readsOnlyMetadata() || isRefusedWrite)
                 ? transaction.beginStatementWithoutTakeover(isQuery)
                 : transaction.beginStatement(isQuery);

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays of a transaction whose savepoint precedes a statement that takes no snapshot. All times are virtual. */
 @Timeout(300)
@@ -66,7 +65,8 @@ class InitialSavepointReplayTest {
         failNode(isCrash);
 
         assertSessionMoved();
-        assertThat(router.tryRequest(other, LOCK_QUERY + " NOWAIT").errorNumber()).isEqualTo(3572);
+        assertThat(router.tryRequest(other, LOCK_QUERY + " NOWAIT").errorNumber())
+                .isEqualTo(3572);
         router.executeRequest(client, "DELETE FROM seat; ROLLBACK TO nested; COMMIT");
         assertThat(router.executeRequest(other, LOCK_QUERY + " NOWAIT")).containsExactly("100");
     }

@@ -135,7 +135,8 @@ final class SimulatedChannel {
             inboundEvents.add(event);
             scheduler.scheduleAfter(
                     scheduler.drawNanos(0.1, 2),
-                    () -> connectionGate.runWhenOpen(() -> inboundGate.runWhenOpen(() -> thread.execute(inboundEvents.remove()))));
+                    () -> connectionGate.runWhenOpen(
+                            () -> inboundGate.runWhenOpen(() -> thread.execute(inboundEvents.remove()))));
         }
 
         private End getPeer() {

@@ -56,6 +56,44 @@ class SimulatedGrowthRollbackTest {
         }
     }
 
+    /** Nodes 0 to 2 see what three of four members see after a reboot if the listed fifth was never added. */
+    @Test
+    void threeOfFourFoundersWaitIfTwoWereRestoredToBeforeTheFifthMember() {
+        try (var test = new ScriptedCluster(4)) {
+            test.cluster.getNode(2).losePower();
+            test.simulation.awaitCommits();
+            growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 1));
+            test.cluster.getNode(3).kill();
+
+            assertFoundersWait(test, test.getNodes(0, 1, 2));
+        }
+    }
+
+    /** Node 1 is the only restored member of the new configuration. */
+    @Test
+    void replacedFounderCompletesNoQuorumWithARestoredFounder() {
+        try (var test = new ScriptedCluster(3)) {
+            test.cluster.getNode(2).kill();
+            test.simulation.awaitCommits();
+            List<NodeStorage> snapshots = snapshotVolumes(test.getNodes(0, 1));
+            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
+            List<Member> members = new ArrayList<>(foundingMembers.subList(1, 3));
+            members.add(test.cluster.addNode(1));
+            test.cluster.startNode(test.cluster.getNode(3));
+            var result = test.cluster.changeMembers(test.cluster.getNode(1), members);
+            test.simulation.awaitCondition("the change is in force", result::isDone);
+            assertThat(result).isCompleted();
+            test.getNodes(0, 1, 3).forEach(SimulatedNode::losePower);
+            test.runForMillis(500);
+            test.getNodes(0, 1).forEach(node -> node.replaceStorage(snapshots.get(node.getId())));
+            test.getNodes(0, 1, 2)
+                    .forEach(node -> test.cluster.startNode(
+                            node, node.getId() == 0 ? foundingMembers : members, StartMode.JOIN));
+
+            assertFoundersWait(test, test.getNodes(0, 1, 2));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void rebootedFoundersResumeOnceTheListedMemberStartsOrTheirDisksAreConfirmed(boolean isMemberStarted) {

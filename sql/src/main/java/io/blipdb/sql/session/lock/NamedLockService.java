@@ -67,9 +67,7 @@ public final class NamedLockService implements AutoCloseable {
      * @param retainsLocks tells whether the rows of a connection id stay valid without their session and member
      */
     public NamedLockService(
-            TransactionManager transactionManager,
-            byte[] keyPrefix,
-            BiPredicate<Transaction, Long> retainsLocks) {
+            TransactionManager transactionManager, byte[] keyPrefix, BiPredicate<Transaction, Long> retainsLocks) {
         this.retainsLocks = retainsLocks;
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
@@ -164,7 +162,11 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     LockRecord createRecord(SessionLocks owner) {
-        return new LockRecord(transactionManager.getLocalMemberId(), owner.getConnectionId(), owner.getMoveCount(), owner.isMovable());
+        return new LockRecord(
+                transactionManager.getLocalMemberId(),
+                owner.getConnectionId(),
+                owner.getMoveCount(),
+                owner.isMovable());
     }
 
     /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
@@ -195,7 +197,9 @@ public final class NamedLockService implements AutoCloseable {
     /** Blocks until the locks of all sessions that have left this node are taken over or have expired. */
     public void awaitTakeovers() {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (claims.values().stream().anyMatch(claim -> claim.owner().isMoving() && !claim.owner().hasLeftPrimary())
+        while (claims.values().stream()
+                        .anyMatch(claim ->
+                                claim.owner().isMoving() && !claim.owner().hasLeftPrimary())
                 && stopwatch.elapsed().compareTo(TAKEOVER_TIMEOUT) < 0) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(RECONCILE_INTERVAL_MILLIS));
         }
