@@ -14,5 +14,4 @@
 
 **Cost.** A round through the log. A stalled holder delays the counter's other buyers, and counters that are updated in opposite orders can deadlock, as in MySQL.
 
-What remains is the [known issue](../README.md#known-issues) `hot_counter_promises_last_unit_twice`. No fix was built. A lock for the sale that sees the last unit would not suffice,
-since three open sales can each see two units. Every sale would have to reserve its amount through the log.
+Sales of the [last unit](bug-hot-counter-promises-last-unit-twice.md) were fixed later.

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.Keys;
+import java.util.SequencedMap;
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
@@ -252,6 +254,17 @@ public final class LockManager {
     /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
     public List<Access> listInsertLocks(LockOwner owner, List<Access> reads) {
         return table.listInsertLocks(owner.id, reads);
+    }
+
+    /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link ReservationLocks}. */
+    public boolean hasReservations(byte[] counterKey) {
+        return table.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)
+                && table.hasConflict(0, ReservationLocks.createSearchRange(counterKey));
+    }
+
+    /** Returns the reservations of other transactions that precede the last of {@code owner}, by lock and oldest first. */
+    public SequencedMap<Access, byte[]> findEarlierReservations(LockOwner owner, byte[] counterKey) {
+        return table.findEarlierReservations(owner.id, counterKey);
     }
 
     public Availability getAvailability(LockOwner owner, Access lock) {

@@ -34,6 +34,9 @@ final class LockQueues {
 
     LockQueues(int bucketCount) {
         hashedLocks = new HashedLocks(bucketCount);
+        // Transactions search the reservations by range, and only the table's writer could prepare that.
+        isOrdered[Keys.RESERVATION_KEYSPACE_ID] = true;
+        rangeCounts[Keys.RESERVATION_KEYSPACE_ID] = 1;
     }
 
     int getLockCount() {

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import java.util.SequencedMap;
+import java.util.ArrayList;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.Writeset;
@@ -69,6 +71,27 @@ final class SharedLockTable {
         readTable(current -> current.listKeyLocks(reads, isInsert))
                 .forEach(lock -> locksByHolder.putIfAbsent(lock.holder, lock.access));
         return List.copyOf(locksByHolder.values());
+    }
+
+    /** See {@link LockManager#findEarlierReservations}. */
+    SequencedMap<Access, byte[]> findEarlierReservations(long transactionId, byte[] counterKey) {
+        Access range = ReservationLocks.createSearchRange(counterKey);
+        List<Lock> ownLocks = new ArrayList<>();
+        List<Lock> otherLocks = readTable(current -> {
+            List<Lock> locks = new ArrayList<>();
+            current.getQueues().forEachLock(range, lock -> {
+                if (lock.isGranted && lock.access.end() == null) {
+                    (lock.holder.transactionId == transactionId ? ownLocks : locks).add(lock);
+                }
+            });
+            return locks;
+        });
+        long ownArrivalNumber = ownLocks.stream().mapToLong(lock -> lock.arrivalNumber).max().orElse(Long.MAX_VALUE);
+        otherLocks.removeIf(lock -> lock.arrivalNumber > ownArrivalNumber);
+        otherLocks.sort(Lock.QUEUE_ORDER);
+        SequencedMap<Access, byte[]> reservations = new LinkedHashMap<>();
+        otherLocks.forEach(lock -> reservations.put(lock.access, ReservationLocks.extractReservation(lock.access, range)));
+        return reservations;
     }
 
     boolean hasHolder(long transactionId, Predicate<LockHolder> predicate) {

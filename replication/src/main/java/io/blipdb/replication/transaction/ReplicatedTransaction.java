@@ -452,7 +452,7 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public boolean certifyReadsIfHot(byte[] counterKey) {
         ContentionTracker contention = services.contention();
-        if (!certifiesReads && contention.isHotCounter(counterKey) && !contention.isObservedCounter(counterKey)) {
+        if (!certifiesReads && getData().getLocks().isHotCounter(counterKey) && !contention.isObservedCounter(counterKey)) {
             certifiesReads = true;
             getData().certifySnapshotReads();
         }

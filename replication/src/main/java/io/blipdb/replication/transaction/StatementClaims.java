@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.LockSets;
@@ -15,6 +16,9 @@ final class StatementClaims {
         /** Whether the locks exclude across nodes until the transaction ends, and their rows were unchanged at the grant. */
         private boolean isPromised;
     }
+
+    /** The reservation {@code lock} for the last step of {@code delta}. */
+    record Reservation(GuardedDelta delta, Access lock) {}
 
     final List<Access> readKeys = new ArrayList<>();
     final List<Access> ranges = new ArrayList<>();
@@ -49,6 +53,10 @@ final class StatementClaims {
 
     /** Like {@link #parentKeys}, for parents that do not exist. They only wait for an uncommitted insert. */
     final List<Access> absentParentKeys = new ArrayList<>();
+
+    /** A statement has at most one delta. */
+    @Nullable
+    Reservation reservation;
 
     /** Whether the statement's certified plain reads count as {@link #currentReads}. */
     boolean hasCurrentPlainReads;
@@ -145,6 +153,7 @@ final class StatementClaims {
                 && immediateGapReads.isEmpty()
                 && immediateLocks.isEmpty()
                 && currentReads.isEmpty()
+                && reservation == null
                 && !hasCurrentPlainReads;
     }
 
@@ -179,6 +188,7 @@ final class StatementClaims {
         rowCount = 0;
         skipsLockedRows = false;
         request = null;
+        reservation = null;
     }
 
     static List<Access> concat(List<Access> first, List<Access> second) {

@@ -183,8 +183,9 @@ final class TransactionData implements TransactionLocks.Statement {
             return false;
         }
         List<byte[]> steps = List.of(step);
-        byte[] result = GuardedDelta.applySteps(services.deltaEvaluator(), readValue(entry, 0), steps);
-        if (result == null) {
+        byte[] value = readValue(entry, 0);
+        byte[] result = GuardedDelta.applySteps(services.deltaEvaluator(), value, steps);
+        if (value == null || result == null) {
             return false;
         }
         if (previous != null) {
@@ -202,6 +203,7 @@ final class TransactionData implements TransactionLocks.Statement {
         }
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
         lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
+        locks.claimReservation(delta, getTable().getDeltas().size(), value);
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }

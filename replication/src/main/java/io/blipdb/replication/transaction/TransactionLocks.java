@@ -2,6 +2,10 @@ package io.blipdb.replication.transaction;
 
 import static io.blipdb.replication.transaction.StatementClaims.concat;
 
+import io.blipdb.replication.lock.ReservationLocks;
+import io.blipdb.replication.certification.GuardedDelta;
+import io.blipdb.replication.DeltaEvaluator;
+import java.util.SequencedMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
@@ -373,8 +377,27 @@ final class TransactionLocks {
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
-        return settings.getStatementKind() == StatementKind.WRITE
-                && !services.contention().isHotCounter(key);
+        return settings.getStatementKind() == StatementKind.WRITE && !isHotCounter(key);
+    }
+
+    /** A reservation shows that the counter is hot on another node. */
+    boolean isHotCounter(byte[] key) {
+        return services.contention().isHotCounter(key) || manager.hasReservations(key);
+    }
+
+    /**
+     * Claims a reservation for the last step of {@code delta}, which was applied to {@code value}. A replay holds its
+     * reservations already, and a single statement needs one only beside those of open transactions.
+     */
+    void claimReservation(GuardedDelta delta, int deltaNumber, byte[] value) {
+        if (!hasInsertLocks() || settings.ignoresOpenInserts() || (!excludesReaders() && !manager.hasReservations(delta.key()))) {
+            return;
+        }
+        byte[] reservation = services.deltaEvaluator().createReservation(value, delta.steps().getLast());
+        if (reservation != null) {
+            claims.reservation = new StatementClaims.Reservation(
+                    delta, ReservationLocks.createLock(delta.key(), settings.getLockOwner().getId(), deltaNumber, reservation));
+        }
     }
 
     /**
@@ -747,7 +770,7 @@ final class TransactionLocks {
             List<Access> keys = hasLockedReads ? claims.writtenKeys : concat(claims.readKeys, claims.writtenKeys);
             List<Access> ranges = hasLockedReads ? List.of() : claims.ranges;
             if (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty()) {
-                return awaitBarrier();
+                return reserveDelta();
             }
             boolean keepsLocks = !isOnlyStatement || isExecuting || statement.hasWrites();
             if (!keepsLocks && hasAwaitedHolders) {
@@ -757,12 +780,12 @@ final class TransactionLocks {
             boolean isFree = manager.tryLockImplicitly(
                     owner, keys, concat(ranges, claims.indexEntries), keepsLocks && !isContended);
             if (isFree && !isContended) {
-                return keepsLocks ? awaitBarrier() : completeConfirmation();
+                return keepsLocks ? reserveDelta() : completeConfirmation();
             }
             List<Access> locks = LockSets.coverAccesses(
                     concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
             if (isFree || !isOnlyStatement || hasAwaitedHolders || hasLockedReads || isExecuting || !restartAllowed) {
-                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::awaitBarrier);
+                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::reserveDelta);
             }
             // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
             hasAwaitedHolders = true;
@@ -771,6 +794,38 @@ final class TransactionLocks {
                 followsLogRound = isLogRound;
                 throw statement.restartOnLatestSnapshot();
             });
+        }
+
+        private CompletableFuture<@Nullable Void> reserveDelta() {
+            StatementClaims.Reservation reservation = claims.reservation;
+            if (reservation == null || !restartAllowed || !manager.hasRoomForOptionalLocks(owner, List.of(reservation.lock()))) {
+                return awaitBarrier();
+            }
+            return acquireLocks(List.of(reservation.lock()), List.of(), LockPurpose.PROGRESS, () -> {
+                SequencedMap<Access, byte[]> earlier = manager.findEarlierReservations(owner, reservation.delta().key());
+                // The row has to include each commit that has released a reservation.
+                long seqno = services.appliedState().getWindow().getCertifiedSeqno();
+                return continueAfter(
+                        seqno <= services.appliedState().getAppliedSeqno() ? null : snapshot.awaitSeqno(seqno),
+                        () -> awaitReservations(reservation.delta(), earlier));
+            });
+        }
+
+        /** Waits for the oldest of the {@code earlier} reservations if their commits could falsify the last guard of {@code delta}. */
+        private CompletableFuture<@Nullable Void> awaitReservations(GuardedDelta delta, SequencedMap<Access, byte[]> earlier) {
+            DeltaEvaluator evaluator = services.deltaEvaluator();
+            List<byte[]> steps = delta.steps();
+            byte[] value = GuardedDelta.applySteps(evaluator, snapshot.readLatestValue(delta.key()), steps.subList(0, steps.size() - 1));
+            if (value == null || evaluator.isApplicableAfter(value, steps.getLast(), earlier.values())) {
+                return awaitBarrier();
+            }
+            if (evaluator.applyDelta(value, steps.getLast()) == null) {
+                throw restartStaleStatement();
+            }
+            Access lock = InsertLocks.createWaitOnlyLock(earlier.firstEntry().getKey().key());
+            CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
+                    owner, List.of(lock), List.of(), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos());
+            return wait == null ? awaitBarrier() : continueAfter(wait, this::reserveDelta);
         }
 
         /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */

@@ -85,7 +85,7 @@ final class TransactionSnapshot {
     }
 
     byte @Nullable [] readValue(byte[] key) {
-        return readValue(getCurrent(), key);
+        return readValue(getCurrent(), key, blockingAllowed);
     }
 
     /**
@@ -95,15 +95,22 @@ final class TransactionSnapshot {
     byte @Nullable [] readMaximum(byte[] key) {
         SharedSnapshot own = getCurrent();
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
-            byte[] latestValue = readValue(latest, key);
-            byte[] ownValue = latest.getCatalogVersion() == own.getCatalogVersion() ? null : readValue(own, key);
+            byte[] latestValue = readValue(latest, key, blockingAllowed);
+            byte[] ownValue = latest.getCatalogVersion() == own.getCatalogVersion() ? null : readValue(own, key, blockingAllowed);
             return Arrays.compareUnsigned(ownValue, latestValue) > 0 ? ownValue : latestValue;
         }
     }
 
-    private byte @Nullable [] readValue(SharedSnapshot source, byte[] key) {
+    /** Reads {@code key} at the latest snapshot. It may block, so the transaction should have just read that key. */
+    byte @Nullable [] readLatestValue(byte[] key) {
+        try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
+            return readValue(latest, key, true);
+        }
+    }
+
+    private byte @Nullable [] readValue(SharedSnapshot source, byte[] key, boolean mayBlock) {
         try {
-            return source.getContents().get(key, !blockingAllowed);
+            return source.getContents().get(key, !mayBlock);
         } catch (CacheMissException | StorageException failure) {
             throw translateFailure(failure);
         }

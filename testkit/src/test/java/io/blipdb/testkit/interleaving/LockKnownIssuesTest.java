@@ -1,6 +1,5 @@
 package io.blipdb.testkit.interleaving;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,32 +57,6 @@ class LockKnownIssuesTest {
                         .errorNumber())
                 .as("the last insert")
                 .isZero();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "hot_counter_promises_last_unit_twice", message = "the second sale.*but was: 0")
-    void saleOfTheLastUnitOfAHotCounterExcludesOnAnotherNode() {
-        SimulatedConnection first = cluster.openConnection(1);
-        SimulatedConnection second = cluster.openConnection(2);
-        // Conflicts on both nodes make the counter hot. Their period is virtual time.
-        for (int round = 0; round < 4; round++) {
-            causeConflict(first, second);
-            causeConflict(second, first);
-        }
-        String sale = "UPDATE d.stock SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1";
-        cluster.executeScript(first, "UPDATE d.stock SET remaining = 1 WHERE id = 2; BEGIN; " + sale);
-        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 1; BEGIN");
-
-        assertThat(cluster.awaitResult(second.submitStatement(sale)).errorNumber())
-                .as("the second sale")
-                .isEqualTo(1205);
-    }
-
-    private void causeConflict(SimulatedConnection loser, SimulatedConnection winner) {
-        cluster.executeScript(loser, "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM d.stock WHERE id = 2");
-        cluster.executeStatement(winner, "UPDATE d.stock SET remaining = remaining + 1 WHERE id = 2");
-        Response response = cluster.awaitResult(loser.submitStatement("DELETE FROM d.stock WHERE id = 2"));
-        checkState(response.errorNumber() == Response.CONFLICT, "the DELETE ended with %s", response);
     }
 
     private static String formatInsert(int firstId, int rowCount) {

@@ -69,8 +69,10 @@ class ConcurrentWriteTest {
     @ParameterizedTest
     @ValueSource(strings = {BUY, "UPDATE events SET remaining = remaining - 1 WHERE id = 1"})
     void guardOrCheckIsEvaluatedAgainAtCommit(String decrement) {
+        // So far from its guard, the first delta reserves nothing for which the second would wait.
+        first.execute("UPDATE events SET remaining = 1000000");
         counter.beginWithDeltas(Map.of(first, "BEGIN; " + decrement + "; INSERT INTO orders (event_id) VALUES (1)"));
-        second.execute(decrement + ";" + decrement);
+        second.execute("UPDATE events SET remaining = remaining - 1000000 WHERE id = 1");
 
         assertThat(first.commitWithoutReplay()).isEqualTo(1213);
         assertThat(first.queryRow("SELECT remaining, (SELECT COUNT(*) FROM orders) FROM events"))

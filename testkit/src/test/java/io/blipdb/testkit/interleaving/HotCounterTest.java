@@ -1,0 +1,105 @@
+package io.blipdb.testkit.interleaving;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sales of the last units of a counter that is hot on two of three nodes. One sale of 2 of its 3 units is uncommitted. */
+@Timeout(300)
+class HotCounterTest {
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection first = cluster.openConnection(1);
+    private final SimulatedConnection second = cluster.openConnection(2);
+
+    @BeforeEach
+    void beginFirstSale() {
+        cluster.executeScript(first, """
+                CREATE DATABASE d;
+                CREATE TABLE d.stock (id INT PRIMARY KEY, remaining INT NOT NULL);
+                INSERT INTO d.stock VALUES (2, 1)""");
+        // Conflicts on both nodes make the counter hot. Their period is virtual time.
+        for (int round = 0; round < 4; round++) {
+            causeConflict(first, second);
+            causeConflict(second, first);
+        }
+        cluster.executeScript(first, "UPDATE d.stock SET remaining = 3 WHERE id = 2; BEGIN; " + formatSale(2));
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 1; BEGIN");
+    }
+
+    @Test
+    void saleOfAReservedUnitTimesOut() {
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(2))).errorNumber()).isEqualTo(1205);
+    }
+
+    @Test
+    void saleOfTheLastFreeUnitDoesNotWait() {
+        cluster.executeScript(second, formatSale(1) + "; COMMIT");
+        cluster.executeScript(first, "COMMIT");
+
+        assertRemaining("0");
+    }
+
+    @Test
+    void secondSaleOfATransactionCountsItsFirst() {
+        cluster.executeScript(second, formatSale(1));
+
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(1))).errorNumber()).isEqualTo(1205);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 0, SERIALIZABLE, COMMIT, 1",
+        "2, 0, READ-COMMITTED, ROLLBACK, 0",
+        "1, 0, READ-COMMITTED, COMMIT, 1",
+        "0, 0, REPEATABLE-READ, COMMIT, 1",
+        "0, 1, SERIALIZABLE, COMMIT, 1",
+        "2, 1, SERIALIZABLE, ROLLBACK, 0"
+    })
+    void saleOfAReservedUnitWaitsForItsHolder(int nodeIndex, int autocommit, String level, String endSql, String expectedRemaining) {
+        SimulatedConnection buyer = cluster.openConnection(nodeIndex);
+        cluster.executeScript(buyer, "SELECT id FROM d.stock; SET autocommit = %d, transaction_isolation = '%s'".formatted(autocommit, level));
+        CompletableFuture<Response> sale = buyer.submitStatement(formatSale(3));
+        cluster.runUntil(sale::isDone, Duration.ofMillis(100));
+        assertThat(sale).isNotDone();
+
+        cluster.executeScript(first, endSql);
+
+        assertThat(cluster.awaitResult(sale).errorNumber()).isZero();
+        cluster.executeScript(buyer, "COMMIT");
+        assertRemaining(expectedRemaining);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "hot_counter_promises_last_unit_twice", message = "the locking read.*but was: 0")
+    void lockingReadWaitsForAnUncommittedSaleOnAnotherNode() {
+        Response read = cluster.awaitResult(second.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
+
+        assertThat(read.errorNumber()).as("the locking read").isEqualTo(1205);
+    }
+
+    private static String formatSale(int quantity) {
+        return "UPDATE d.stock SET remaining = remaining - %d WHERE id = 2 AND remaining >= %d".formatted(quantity, quantity);
+    }
+
+    private void assertRemaining(String expected) {
+        assertThat(cluster.executeScript(first, "SELECT remaining FROM d.stock").listKeys()).containsExactly(expected);
+    }
+
+    private void causeConflict(SimulatedConnection loser, SimulatedConnection winner) {
+        cluster.executeScript(loser, "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM d.stock WHERE id = 2");
+        cluster.executeStatement(winner, "UPDATE d.stock SET remaining = remaining + 1 WHERE id = 2");
+        Response response = cluster.awaitResult(loser.submitStatement("DELETE FROM d.stock WHERE id = 2"));
+        checkState(response.errorNumber() == Response.CONFLICT, "the DELETE ended with %s", response);
+    }
+}
