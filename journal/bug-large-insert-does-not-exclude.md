@@ -9,8 +9,11 @@
 **Fix.** From cluster version 4 it locks the inserts that fit in one request, unique keys first: 10,000 or 4 MiB. The table omits them if they would fill over half of it,
 so that simultaneous imports do not come to lock whole indexes.
 
-**Remains.** The keys beyond those limits. Exact locks for any number of keys need unbounded heap on every node, and ranges [deadlock unrelated imports](bug-batched-inserts-lock-whole-table.md).
+**Second fix.** Further requests lock the other unique keys, until the table is half full.
 
-**Test.** `UncommittedInsertTest.largeInsertExcludesOnAnotherNode`. `LockKnownIssuesTest` shows the rest.
+**Remains.** The keys beyond that. Exact locks for any number of keys need unbounded heap on every node, and ranges [deadlock unrelated imports](bug-batched-inserts-lock-whole-table.md).
 
-**Cost.** A round through the log with those keys, which every node holds until the transaction ends. Speed was not measured.
+**Test.** `UncommittedInsertTest.largeInsertExcludesOnAnotherNode` and `insertLocksTheKeysBeyondItsFirstRequest`. `LockKnownIssuesTest` shows the rest.
+
+**Cost.** A round through the log for each 10,000 keys, which every node holds until the transaction ends. One statement can now half fill the table,
+as an import in several statements could. Speed was not measured.

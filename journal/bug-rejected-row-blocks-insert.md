@@ -7,6 +7,7 @@ gets 1205. MySQL 8.4 does not wait.
 
 **Cause.** The rollback of the row removes the claim of its insert lock, but not its key from `StatementClaims.writtenKeys`.
 
-**Open.** No fix was tried.
+**Open.** A fix that removed the key was built and undone. The other insert no longer waited, but the first transaction then got 1213: its absent primary key is a certified read,
+and the replay's error 1062 names another index. That is worse than the wait.
 
 **Test.** `LockConflictKnownIssuesTest.primaryKeyOfARejectedRowIsInsertedByAnotherTransaction`.

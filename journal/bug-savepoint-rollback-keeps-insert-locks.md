@@ -6,6 +6,7 @@
 
 **Cause.** The lock table releases a transaction's locks only all at once. For generated keys and for `READ COMMITTED` this is new; the missing wait that it replaced was worse.
 
-**Open.** No fix was tried. It needs a command that releases single locks.
+**Open.** No fix was tried. The undone insert's parent and absent key stay certified reads, so releasing its locks would turn the other's wait into 1213 for their holder, as it did for
+[a rejected row](bug-rejected-row-blocks-insert.md). Its [reference lock](bug-child-insert-ignores-parent-lock.md) stays too.
 
 **Test.** `LockConflictKnownIssuesTest.parentIsDeletedAfterTheRollbackOfItsChildToASavepoint`.

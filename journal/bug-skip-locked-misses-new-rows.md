@@ -9,6 +9,10 @@ even if it is repeated. MySQL 8.4 does.
 
 **Fix.** Such a scan first moves the snapshot, if no earlier read has changed. That costs a restart of the statement.
 
-**Remains.** Otherwise it keeps the snapshot, since moving it would need a replay that can end with 1213.
+**Second fix.** Otherwise, a statement that finds no row checks its ranges for later commits. If there is one, the transaction is replayed, and gets the current answer or 1213.
 
-**Test.** `QueueWorkerLockTest.skipLockedSeesAJobAfterTheSnapshot`, and `MissingLockKnownIssuesTest.skipLockedSeesACommitAfterTheSnapshot`, expected to fail.
+**Remains.** A statement that finds a row keeps the snapshot, since a replay could fail a worker that has a job. MySQL's answer would need two snapshots in one transaction.
+
+**Cost.** An empty result can become 1213 also if the commit has added no matching row.
+
+**Test.** `QueueWorkerLockTest.skipLockedSeesAJobAfterTheSnapshot`, `skipLockedDoesNotReportAnEmptyQueueFromAnOutdatedSnapshot`, and `MissingLockKnownIssuesTest.skipLockedSeesACommitAfterTheSnapshot`, expected to fail.

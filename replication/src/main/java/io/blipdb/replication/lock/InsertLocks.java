@@ -18,6 +18,9 @@ public final class InsertLocks {
     /** The table omits the insert locks of a request that has more, if they would fill over half of its capacity. */
     public static final int MAX_GUARANTEED_COUNT = 1000;
 
+    /** The most that the table takes from one statement. */
+    public static final int MAX_COUNT = LockCapacity.MAX_OPTIONAL_LOCK_COUNT;
+
     private InsertLocks() {}
 
     /** Returns an exclusive lock which states that its holder has inserted {@code key}. No other lock covers it. */

@@ -12,6 +12,8 @@ final class LockCapacity {
     /** About 40 MiB on every node. */
     private static final int MAX_LOCK_COUNT = 100_000;
 
+    static final int MAX_OPTIONAL_LOCK_COUNT = MAX_LOCK_COUNT / 2;
+
     /** A flush copies the keys several times. */
     private static final long MAX_KEY_BYTES = 8 << 20;
 
@@ -38,7 +40,7 @@ final class LockCapacity {
 
     /** Like {@link #hasRoom}, for locks that a transaction can omit. They leave half of the table to the others. */
     boolean hasRoomForOptionalLocks(@Nullable LockHolder holder, List<Access> addedLocks) {
-        return hasRoomWithin(holder, addedLocks, MAX_LOCK_COUNT / 2, MAX_KEY_BYTES / 2);
+        return hasRoomWithin(holder, addedLocks, MAX_OPTIONAL_LOCK_COUNT, MAX_KEY_BYTES / 2);
     }
 
     private boolean hasRoomWithin(

@@ -1,12 +1,11 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.Keys;
-import java.util.SequencedMap;
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
 import io.blipdb.group.VersionRange;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -271,7 +271,7 @@ public final class LockManager {
         if (isHeld(owner, lock)) {
             return Availability.HELD;
         }
-        boolean isLocked = table.hasConflict(owner.id, lock)
+        boolean isLocked = table.isUnavailable(owner.id, lock)
                 || (lock.end() == null && !implicitLocks.tryLockKeys(owner, List.of(lock), false));
         return isLocked ? Availability.UNAVAILABLE : Availability.UNKNOWN;
     }

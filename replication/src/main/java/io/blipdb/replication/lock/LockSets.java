@@ -37,10 +37,7 @@ public final class LockSets {
         for (Access access : sortLocks(accesses)) {
             if (access.kind() != AccessKind.UNCERTIFIED_WRITE
                     && (locks.isEmpty() || !covers(locks.getLast(), access))) {
-                locks.add(
-                        InsertLocks.isInsertLock(access)
-                                ? access
-                                : RowLockMode.of(access).createLock(access.key(), access.end()));
+                locks.add(toLock(access));
             }
         }
         if (fitsRequest(locks)) {
@@ -48,6 +45,24 @@ public final class LockSets {
         }
         List<Access> ranges = coverByRanges(locks);
         return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
+    }
+
+    /** Returns the lock of LOCK TABLES or DDL on a range. Its empty column mask tells it from that of a scan. */
+    public static Access createTableLock(AccessKind kind, byte[] from, byte[] to) {
+        return new Access(kind, from, to, 0);
+    }
+
+    static boolean isTableLock(Access lock) {
+        return lock.end() != null && lock.columnMask() == 0;
+    }
+
+    private static Access toLock(Access access) {
+        if (access.kind() == AccessKind.WRITE && access.end() != null) {
+            return createTableLock(AccessKind.EXCLUSIVE, access.key(), access.getExclusiveEnd());
+        }
+        return InsertLocks.isInsertLock(access) || isTableLock(access)
+                ? access
+                : RowLockMode.of(access).createLock(access.key(), access.end());
     }
 
     static List<Access> sortLocks(Collection<Access> locks) {

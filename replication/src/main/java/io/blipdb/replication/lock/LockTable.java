@@ -13,6 +13,7 @@ import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
@@ -119,6 +120,28 @@ final class LockTable {
                 lock -> lock.holder.transactionId != transactionId
                         && (lock.isGranted || countsWaiters)
                         && !lock.mode.isCompatibleWith(mode));
+    }
+
+    /**
+     * Like {@link #hasConflict} with waiters, for a request that cannot wait. From cluster version 4, a scan that awaits its
+     * range counts only up to the first lock that blocks it, where InnoDB would have stopped.
+     */
+    boolean isUnavailable(long transactionId, Access access) {
+        RowLockMode mode = RowLockMode.of(access);
+        return queues.hasLock(
+                access,
+                lock -> lock.holder.transactionId != transactionId
+                        && !lock.mode.isCompatibleWith(mode)
+                        && (lock.isGranted || !isScanBlockedBefore(lock, access.key())));
+    }
+
+    private boolean isScanBlockedBefore(Lock awaited, byte[] key) {
+        return clusterVersion >= VersionRange.VERSION_4
+                && !LockSets.isTableLock(awaited.access)
+                && Arrays.compareUnsigned(awaited.access.key(), key) < 0
+                && queues.hasLock(
+                        awaited.mode.createLock(awaited.access.key(), key),
+                        lock -> lock.isGranted && awaited.waitsFor(lock));
     }
 
     /** Like {@link #hasConflict} without waiters. It traverses all locks if the search for a range is not prepared. */
@@ -320,7 +343,7 @@ final class LockTable {
 
     private void acquireEach(LockHolder holder, List<Access> locks, List<Access> provisionalLocks) {
         for (int index = 0; index < locks.size(); index++) {
-            if (!tryAcquireLock(holder, locks.get(index)) && !enqueueLock(holder, locks.get(index))) {
+            if (!tryAcquireLock(holder, locks.get(index), false) && !enqueueLock(holder, locks.get(index))) {
                 setRemainingLocks(holder, locks.subList(index + 1, locks.size()));
                 releaseProvisionalLocks(holder, provisionalLocks, locks.subList(0, index));
                 if (isDeadlocked(holder)) {
@@ -391,13 +414,15 @@ final class LockTable {
                 : null;
     }
 
-    private boolean tryAcquireLock(LockHolder holder, Access access) {
+    private boolean tryAcquireLock(LockHolder holder, Access access, boolean passesScans) {
         queues.prepareSearch(access);
         if (queues.mayHaveLock(access)) {
             if (!holder.grantedLocks.isEmpty() && isHeld(holder.transactionId, access)) {
                 return true;
             }
-            if (hasConflict(holder.transactionId, access, true)) {
+            if (passesScans
+                    ? isUnavailable(holder.transactionId, access)
+                    : hasConflict(holder.transactionId, access, true)) {
                 return false;
             }
         }
@@ -451,6 +476,8 @@ final class LockTable {
             LockHolder holder, LockCommand.TryAcquire request, BiPredicate<Access, Long> changedSince) {
         int grantedCount = 0;
         boolean lacksCapacity = false;
+        // A waiter that passed a scan could close a cycle that nobody looks for.
+        boolean passesScans = holder.awaitedLock == null;
         for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
             Access access = request.locks().get(index);
             queues.prepareSearch(access);
@@ -459,7 +486,7 @@ final class LockTable {
             }
             if (!hasCapacity(holder, List.of(access))) {
                 lacksCapacity |= !isHeld(holder.transactionId, access);
-            } else if (tryAcquireLock(holder, access)) {
+            } else if (tryAcquireLock(holder, access, passesScans)) {
                 grantedCount++;
             }
         }

@@ -1,13 +1,13 @@
 package io.blipdb.replication.lock;
 
-import java.util.SequencedMap;
-import java.util.ArrayList;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.Writeset;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -42,6 +42,13 @@ final class SharedLockTable {
         return table.getQueues().mayHaveLock(access)
                 && readOptimistically(current -> current.getQueues().needsPreparation(access)
                         || current.hasConflict(transactionId, access, true));
+    }
+
+    /** See {@link LockTable#isUnavailable}. */
+    boolean isUnavailable(long transactionId, Access access) {
+        return table.getQueues().mayHaveLock(access)
+                && readOptimistically(current ->
+                        current.getQueues().needsPreparation(access) || current.isUnavailable(transactionId, access));
     }
 
     boolean hasConflictingHolder(long transactionId, Access access) {
@@ -86,11 +93,13 @@ final class SharedLockTable {
             });
             return locks;
         });
-        long ownArrivalNumber = ownLocks.stream().mapToLong(lock -> lock.arrivalNumber).max().orElse(Long.MAX_VALUE);
+        long ownArrivalNumber =
+                ownLocks.stream().mapToLong(lock -> lock.arrivalNumber).max().orElse(Long.MAX_VALUE);
         otherLocks.removeIf(lock -> lock.arrivalNumber > ownArrivalNumber);
         otherLocks.sort(Lock.QUEUE_ORDER);
         SequencedMap<Access, byte[]> reservations = new LinkedHashMap<>();
-        otherLocks.forEach(lock -> reservations.put(lock.access, ReservationLocks.extractReservation(lock.access, range)));
+        otherLocks.forEach(
+                lock -> reservations.put(lock.access, ReservationLocks.extractReservation(lock.access, range)));
         return reservations;
     }
 

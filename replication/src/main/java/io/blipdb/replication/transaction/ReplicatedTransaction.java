@@ -15,6 +15,7 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.StatementKind;
@@ -34,8 +35,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the life cycle of a {@link Transaction} and its statements. {@link TransactionData} does the reads and writes. */
@@ -351,11 +354,8 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
-        var range = new Access(
-                ReadKinds.getLockingKind(mode),
-                Keys.getKeyspaceStart(keyspaceId),
-                Keys.getKeyspaceEnd(keyspaceId),
-                ColumnMask.ALL);
+        Access range = LockSets.createTableLock(
+                ReadKinds.getLockingKind(mode), Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId));
         getData().getLocks().claimRead(range, LockWaitPolicy.WAIT);
     }
 
@@ -452,7 +452,9 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public boolean certifyReadsIfHot(byte[] counterKey) {
         ContentionTracker contention = services.contention();
-        if (!certifiesReads && getData().getLocks().isHotCounter(counterKey) && !contention.isObservedCounter(counterKey)) {
+        if (!certifiesReads
+                && getData().getLocks().isHotCounter(counterKey)
+                && !contention.isObservedCounter(counterKey)) {
             certifiesReads = true;
             getData().certifySnapshotReads();
         }
@@ -586,6 +588,7 @@ public final class ReplicatedTransaction implements Transaction {
             List<Access> accesses =
                     new ArrayList<>(commit == null ? getData().getTable().getAccesses() : commit.getAccesses());
             accesses.remove(CATALOG_READ);
+            removeCounterReads(accesses);
             retry.plannedLocks = planLocks(accesses);
         }
         commit = null;
@@ -595,6 +598,16 @@ public final class ReplicatedTransaction implements Transaction {
             discardState();
         }
         return retry;
+    }
+
+    /** The increment lock of a delta excludes the writers of its row. Its holders would deadlock on a further shared lock. */
+    private static void removeCounterReads(List<Access> accesses) {
+        Set<RowKey> counterKeys = accesses.stream()
+                .filter(access -> access.kind() == AccessKind.DELTA)
+                .map(access -> new RowKey(access.key()))
+                .collect(Collectors.toSet());
+        accesses.removeIf(access ->
+                access.kind().isColumnRead() && access.end() == null && counterKeys.contains(new RowKey(access.key())));
     }
 
     private List<Access> planLocks(List<Access> accesses) {

@@ -1,8 +1,8 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.LockSets;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +44,9 @@ final class StatementClaims {
 
     /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
     final List<Access> currentReads = new ArrayList<>();
+
+    /** What SKIP LOCKED has scanned on an outdated snapshot. Without a locked row, they count as {@link #currentReads}. */
+    final List<Access> skippingScans = new ArrayList<>();
 
     /** The catalog records that define the keys of the other claims. Alone they need no confirmation. */
     final List<Access> definitionReads = new ArrayList<>();
@@ -182,6 +185,7 @@ final class StatementClaims {
             currentReads.clear();
         }
         definitionReads.clear();
+        skippingScans.clear();
         parentKeys.clear();
         absentParentKeys.clear();
         hasCurrentPlainReads = false;

@@ -464,6 +464,9 @@ final class TransactionData implements TransactionLocks.Statement {
         @Override
         public void recordRange(byte[] from, byte[] to, long entryCount) {
             if (kind == null) {
+                if (policy == LockWaitPolicy.SKIP_LOCKED && Arrays.compareUnsigned(from, to) < 0) {
+                    locks.claimSkippingScan(new Access(AccessKind.READ, from, to, columnMask | ColumnMask.EXISTENCE));
+                }
                 return;
             }
             locks.getClaims().rowCount += entryCount;

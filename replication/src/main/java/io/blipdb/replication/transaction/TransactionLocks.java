@@ -2,14 +2,11 @@ package io.blipdb.replication.transaction;
 
 import static io.blipdb.replication.transaction.StatementClaims.concat;
 
-import io.blipdb.replication.lock.ReservationLocks;
-import io.blipdb.replication.certification.GuardedDelta;
-import io.blipdb.replication.DeltaEvaluator;
-import java.util.SequencedMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
@@ -19,6 +16,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.InsertLocks;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockManager.Availability;
@@ -26,11 +24,13 @@ import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.ReferenceLocks;
+import io.blipdb.replication.lock.ReservationLocks;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -122,6 +122,10 @@ final class TransactionLocks {
     private int insertWaitCount;
     private boolean hasAwaitedParents;
     private boolean hasTriedAdvance;
+
+    /** Whether an earlier read, or a pinned snapshot, has kept {@link #preferLatestSnapshot} from moving the snapshot. */
+    private boolean isAdvanceRefused;
+
     private long statementStartSeqno;
 
     TransactionLocks(
@@ -153,6 +157,7 @@ final class TransactionLocks {
         insertWaitCount = 0;
         hasAwaitedParents = false;
         hasTriedAdvance = false;
+        isAdvanceRefused = false;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
 
@@ -241,7 +246,10 @@ final class TransactionLocks {
     /** Claims the insert lock of {@code key}. No client can observe the uncommitted insert of a single statement. */
     void claimInsert(byte[] key, boolean isUnique) {
         List<Access> inserts = isUnique ? claims.insertedKeys : claims.insertedEntries;
-        if (excludesReaders() && hasInsertLocks() && inserts.size() < LockSets.MAX_LOCK_COUNT) {
+        int maxCount = isUnique && settings.getStatementKind() != StatementKind.APPEND
+                ? InsertLocks.MAX_COUNT
+                : LockSets.MAX_LOCK_COUNT;
+        if (excludesReaders() && hasInsertLocks() && inserts.size() < maxCount) {
             inserts.add(InsertLocks.createInsertLock(key));
         }
     }
@@ -256,9 +264,19 @@ final class TransactionLocks {
             return;
         }
         hasTriedAdvance = true;
-        if (!snapshot.isLatest() && snapshot.canAdvance(statement.getEarlierAccesses())) {
-            hasEarlierSnapshot = false;
-            throw statement.restartOnLatestSnapshot();
+        if (!snapshot.isLatest()) {
+            if (snapshot.canAdvance(statement.getEarlierAccesses())) {
+                hasEarlierSnapshot = false;
+                throw statement.restartOnLatestSnapshot();
+            }
+            isAdvanceRefused = true;
+        }
+    }
+
+    /** Claims the {@code range} of a SKIP LOCKED scan. "No row" must not come from a snapshot that lacks a commit there. */
+    void claimSkippingScan(Access range) {
+        if (isAdvanceRefused && restartAllowed && claims.skippingScans.size() < LockSets.MAX_LOCK_COUNT) {
+            claims.skippingScans.add(range);
         }
     }
 
@@ -338,6 +356,9 @@ final class TransactionLocks {
         if (lockLoss != null) {
             throw lockLoss;
         }
+        if (!claims.skippingScans.isEmpty() && !claims.hasReads()) {
+            claims.skippingScans.forEach(this::claimCurrentRead);
+        }
         if (claims.isEmpty() && !snapshot.isUnverified() && !locksPlainReads()) {
             return ReplicatedTransaction.COMPLETED;
         }
@@ -390,13 +411,18 @@ final class TransactionLocks {
      * reservations already, and a single statement needs one only beside those of open transactions.
      */
     void claimReservation(GuardedDelta delta, int deltaNumber, byte[] value) {
-        if (!hasInsertLocks() || settings.ignoresOpenInserts() || (!excludesReaders() && !manager.hasReservations(delta.key()))) {
+        if (!hasInsertLocks()
+                || settings.ignoresOpenInserts()
+                || (!excludesReaders() && !manager.hasReservations(delta.key()))) {
             return;
         }
-        byte[] reservation = services.deltaEvaluator().createReservation(value, delta.steps().getLast());
+        byte[] reservation =
+                services.deltaEvaluator().createReservation(value, delta.steps().getLast());
         if (reservation != null) {
             claims.reservation = new StatementClaims.Reservation(
-                    delta, ReservationLocks.createLock(delta.key(), settings.getLockOwner().getId(), deltaNumber, reservation));
+                    delta,
+                    ReservationLocks.createLock(
+                            delta.key(), settings.getLockOwner().getId(), deltaNumber, reservation));
         }
     }
 
@@ -702,7 +728,7 @@ final class TransactionLocks {
             List<Access> request = addReferences(locks);
             if (excludes && hasInsertLocks() && missing.size() == accesses.size()) {
                 markUpdateLockProvisional(locks);
-                return replaceLocks(request, keys, purpose, this::lockRemainingClaims);
+                return replaceLocks(request, keys, purpose, () -> lockFurtherInserts(listUnlockedInserts()));
             }
             TransactionSnapshot.Step acquisition =
                     () -> acquireLocks(request, keys, purpose, this::lockRemainingClaims);
@@ -757,6 +783,25 @@ final class TransactionLocks {
                     : keyLocks;
         }
 
+        private List<Access> listUnlockedInserts() {
+            return claims.insertedKeys.size() > InsertLocks.MAX_GUARANTEED_COUNT
+                    ? manager.listNewLocks(owner, claims.insertedKeys)
+                    : List.of();
+        }
+
+        /** Locks the unique keys {@code inserts} with further requests, for as long as the table has room. */
+        private CompletableFuture<@Nullable Void> lockFurtherInserts(List<Access> inserts) {
+            List<Access> locks = inserts.subList(0, LockSets.countFittingLocks(inserts));
+            if (locks.isEmpty() || !manager.hasRoomForOptionalLocks(owner, locks)) {
+                return lockRemainingClaims();
+            }
+            return acquireLocks(
+                    LockSets.coverAccesses(locks),
+                    locks,
+                    LockPurpose.EXCLUSION,
+                    () -> lockFurtherInserts(inserts.subList(locks.size(), inserts.size())));
+        }
+
         private CompletableFuture<@Nullable Void> lockImmediately() {
             List<Access> locks = LockSets.takeRequest(claims.immediateLocks);
             awaitOrRestart(requestAvailableLocks(locks, locks.size(), Long.MAX_VALUE));
@@ -798,11 +843,14 @@ final class TransactionLocks {
 
         private CompletableFuture<@Nullable Void> reserveDelta() {
             StatementClaims.Reservation reservation = claims.reservation;
-            if (reservation == null || !restartAllowed || !manager.hasRoomForOptionalLocks(owner, List.of(reservation.lock()))) {
+            if (reservation == null
+                    || !restartAllowed
+                    || !manager.hasRoomForOptionalLocks(owner, List.of(reservation.lock()))) {
                 return awaitBarrier();
             }
             return acquireLocks(List.of(reservation.lock()), List.of(), LockPurpose.PROGRESS, () -> {
-                SequencedMap<Access, byte[]> earlier = manager.findEarlierReservations(owner, reservation.delta().key());
+                SequencedMap<Access, byte[]> earlier = manager.findEarlierReservations(
+                        owner, reservation.delta().key());
                 // The row has to include each commit that has released a reservation.
                 long seqno = services.appliedState().getWindow().getCertifiedSeqno();
                 return continueAfter(
@@ -812,17 +860,20 @@ final class TransactionLocks {
         }
 
         /** Waits for the oldest of the {@code earlier} reservations if their commits could falsify the last guard of {@code delta}. */
-        private CompletableFuture<@Nullable Void> awaitReservations(GuardedDelta delta, SequencedMap<Access, byte[]> earlier) {
+        private CompletableFuture<@Nullable Void> awaitReservations(
+                GuardedDelta delta, SequencedMap<Access, byte[]> earlier) {
             DeltaEvaluator evaluator = services.deltaEvaluator();
             List<byte[]> steps = delta.steps();
-            byte[] value = GuardedDelta.applySteps(evaluator, snapshot.readLatestValue(delta.key()), steps.subList(0, steps.size() - 1));
+            byte[] value = GuardedDelta.applySteps(
+                    evaluator, snapshot.readLatestValue(delta.key()), steps.subList(0, steps.size() - 1));
             if (value == null || evaluator.isApplicableAfter(value, steps.getLast(), earlier.values())) {
                 return awaitBarrier();
             }
             if (evaluator.applyDelta(value, steps.getLast()) == null) {
                 throw restartStaleStatement();
             }
-            Access lock = InsertLocks.createWaitOnlyLock(earlier.firstEntry().getKey().key());
+            Access lock =
+                    InsertLocks.createWaitOnlyLock(earlier.firstEntry().getKey().key());
             CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
                     owner, List.of(lock), List.of(), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos());
             return wait == null ? awaitBarrier() : continueAfter(wait, this::reserveDelta);

@@ -96,7 +96,8 @@ final class TransactionSnapshot {
         SharedSnapshot own = getCurrent();
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
             byte[] latestValue = readValue(latest, key, blockingAllowed);
-            byte[] ownValue = latest.getCatalogVersion() == own.getCatalogVersion() ? null : readValue(own, key, blockingAllowed);
+            byte[] ownValue =
+                    latest.getCatalogVersion() == own.getCatalogVersion() ? null : readValue(own, key, blockingAllowed);
             return Arrays.compareUnsigned(ownValue, latestValue) > 0 ? ownValue : latestValue;
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,7 +40,8 @@ class HotCounterTest {
 
     @Test
     void saleOfAReservedUnitTimesOut() {
-        assertThat(cluster.awaitResult(second.submitStatement(formatSale(2))).errorNumber()).isEqualTo(1205);
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(2))).errorNumber())
+                .isEqualTo(1205);
     }
 
     @Test
@@ -54,7 +56,8 @@ class HotCounterTest {
     void secondSaleOfATransactionCountsItsFirst() {
         cluster.executeScript(second, formatSale(1));
 
-        assertThat(cluster.awaitResult(second.submitStatement(formatSale(1))).errorNumber()).isEqualTo(1205);
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(1))).errorNumber())
+                .isEqualTo(1205);
     }
 
     @ParameterizedTest
@@ -66,9 +69,13 @@ class HotCounterTest {
         "0, 1, SERIALIZABLE, COMMIT, 1",
         "2, 1, SERIALIZABLE, ROLLBACK, 0"
     })
-    void saleOfAReservedUnitWaitsForItsHolder(int nodeIndex, int autocommit, String level, String endSql, String expectedRemaining) {
+    void saleOfAReservedUnitWaitsForItsHolder(
+            int nodeIndex, int autocommit, String level, String endSql, String expectedRemaining) {
         SimulatedConnection buyer = cluster.openConnection(nodeIndex);
-        cluster.executeScript(buyer, "SELECT id FROM d.stock; SET autocommit = %d, transaction_isolation = '%s'".formatted(autocommit, level));
+        cluster.executeScript(
+                buyer,
+                "SELECT id FROM d.stock; SET autocommit = %d, transaction_isolation = '%s'"
+                        .formatted(autocommit, level));
         CompletableFuture<Response> sale = buyer.submitStatement(formatSale(3));
         cluster.runUntil(sale::isDone, Duration.ofMillis(100));
         assertThat(sale).isNotDone();
@@ -81,19 +88,52 @@ class HotCounterTest {
     }
 
     @Test
+    void salesThatAreReplayedTwiceDoNotDeadlock() {
+        SimulatedConnection reader = cluster.openConnection(0);
+        cluster.executeScript(second, formatSale(1));
+        // The locking reads cause the first replays, and the commits the second ones.
+        cluster.executeScript(reader, "INSERT INTO d.stock VALUES (3, 1)");
+        for (SimulatedConnection buyer : List.of(first, second)) {
+            cluster.executeScript(
+                    buyer,
+                    "SELECT id FROM d.stock WHERE id = 3 AND remaining = 0; SELECT id FROM d.stock WHERE id = 3 FOR SHARE");
+        }
+        cluster.executeScript(reader, "BEGIN; SELECT id FROM d.stock WHERE id = 2 FOR UPDATE");
+        SimulatedConnection supplier = cluster.openConnection(1);
+        cluster.executeScript(supplier, "BEGIN");
+        CompletableFuture<Response> increment =
+                supplier.submitStatement("UPDATE d.stock SET remaining = remaining + 1 WHERE id = 2");
+        cluster.runUntil(increment::isDone, Duration.ofMillis(100));
+        List<CompletableFuture<Response>> commits =
+                List.of(first.submitStatement("COMMIT"), second.submitStatement("COMMIT"));
+        cluster.runUntil(commits.getFirst()::isDone, Duration.ofMillis(100));
+
+        cluster.executeScript(reader, "COMMIT");
+
+        assertThat(commits)
+                .map(commit -> cluster.awaitResult(commit).errorNumber())
+                .containsOnly(0);
+        assertRemaining("0");
+    }
+
+    @Test
     @ExpectedFailure(issue = "hot_counter_promises_last_unit_twice", message = "the locking read.*but was: 0")
     void lockingReadWaitsForAnUncommittedSaleOnAnotherNode() {
-        Response read = cluster.awaitResult(second.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
+        Response read =
+                cluster.awaitResult(second.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
 
         assertThat(read.errorNumber()).as("the locking read").isEqualTo(1205);
     }
 
     private static String formatSale(int quantity) {
-        return "UPDATE d.stock SET remaining = remaining - %d WHERE id = 2 AND remaining >= %d".formatted(quantity, quantity);
+        return "UPDATE d.stock SET remaining = remaining - %d WHERE id = 2 AND remaining >= %d"
+                .formatted(quantity, quantity);
     }
 
     private void assertRemaining(String expected) {
-        assertThat(cluster.executeScript(first, "SELECT remaining FROM d.stock").listKeys()).containsExactly(expected);
+        assertThat(cluster.executeScript(first, "SELECT remaining FROM d.stock WHERE id = 2")
+                        .listKeys())
+                .containsExactly(expected);
     }
 
     private void causeConflict(SimulatedConnection loser, SimulatedConnection winner) {

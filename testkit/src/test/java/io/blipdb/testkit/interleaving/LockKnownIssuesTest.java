@@ -36,10 +36,10 @@ class LockKnownIssuesTest {
     @ExpectedFailure(issue = "large_insert_does_not_exclude", message = "the error of NOWAIT")
     void largeInsertExcludesOnAnotherNode() {
         String rows =
-                IntStream.range(10, 10_011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
+                IntStream.range(10, 50_011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
         cluster.executeStatement(writer, "INSERT INTO d.stock VALUES " + rows);
 
-        assertIsLocked(10_010);
+        assertIsLocked(50_010);
     }
 
     /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */

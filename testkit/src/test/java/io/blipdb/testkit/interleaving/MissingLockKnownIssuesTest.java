@@ -3,6 +3,8 @@ package io.blipdb.testkit.interleaving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,13 +45,33 @@ class MissingLockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "skip_locked_misses_new_rows", message = "the locked rows.*\\[\\]")
+    @ExpectedFailure(issue = "skip_locked_misses_new_rows", message = "the locked rows.*\\[\"9\"\\]")
     void skipLockedSeesACommitAfterTheSnapshot() {
         cluster.executeScript(first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT id FROM booking");
         cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
 
-        Response read = cluster.executeStatement(first, "SELECT id FROM booking WHERE seat = 7 FOR UPDATE SKIP LOCKED");
+        Response read = cluster.executeStatement(first, "SELECT id FROM booking ORDER BY id FOR UPDATE SKIP LOCKED");
 
-        assertThat(read.listKeys()).as("the locked rows").containsExactly("1");
+        assertThat(read.listKeys()).as("the locked rows").containsExactly("1", "9");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "waiting_table_lock_hides_free_rows", message = "the free rows.*\\[\\]")
+    void skipLockedReturnsAFreeRowWhileLockTablesWaits() {
+        cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
+        cluster.executeScript(second, "BEGIN; SELECT id FROM event WHERE id = 3 FOR UPDATE");
+        CompletableFuture<Response> tableLock =
+                cluster.openConnection(2).submitStatement("LOCK TABLES shop.event READ");
+        assertThat(cluster.waitUntil(
+                        () -> !cluster.getTransactionManager(1).listLockWaits(1).isEmpty()))
+                .isTrue();
+
+        List<String> freeRows = cluster.executeStatement(second, "SELECT id FROM event FOR UPDATE SKIP LOCKED")
+                .listKeys();
+        cluster.executeScript(second, "COMMIT");
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(tableLock).errorNumber()).isZero();
+
+        assertThat(freeRows).as("the free rows").containsExactly("2");
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers lock the first job of a queue whose inserts commit out of key order. */
@@ -142,6 +143,39 @@ class QueueWorkerLockTest {
         assertThat(cluster.executeStatement(worker, query).listKeys()).containsExactly("4");
         assertThat(cluster.executeStatement(beginTransaction(2), query).listKeys())
                 .containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT MIN(done) FROM job, 0, 1", "SELECT COUNT(*) FROM job, 1213, 0"})
+    void skipLockedDoesNotReportAnEmptyQueueFromAnOutdatedSnapshot(
+            String earlierQuery, int expectedError, int expectedRowCount) {
+        SimulatedConnection worker = beginTransaction(0, "REPEATABLE-READ");
+        cluster.executeStatement(worker, earlierQuery);
+        cluster.executeScript(beginTransaction(1), "INSERT INTO job VALUES (4, 2); COMMIT");
+
+        Response read =
+                cluster.awaitResult(worker.submitStatement("SELECT id FROM job WHERE done = 2 FOR UPDATE SKIP LOCKED"));
+
+        assertThat(read.errorNumber()).isEqualTo(expectedError);
+        assertThat(read.listKeys()).hasSize(expectedRowCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE job SET done = 1", "SELECT SUM(done) FROM job FOR SHARE"})
+    void rowsBeyondTheBlockerOfAWaitingScanAreAvailable(String scanSql) {
+        SimulatedConnection holder = beginTransaction(0);
+        SimulatedConnection worker = beginTransaction(2);
+        cluster.executeStatement(holder, "SELECT id FROM job WHERE id = 6 FOR UPDATE");
+        CompletableFuture<Response> scan = beginTransaction(1, "SERIALIZABLE").submitStatement(scanSql);
+        cluster.runUntil(scan::isDone, Duration.ofMillis(100));
+
+        assertThat(cluster.executeStatement(worker, "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+                        .listKeys())
+                .containsExactly("8");
+        cluster.executeScript(
+                worker, "SELECT id FROM job WHERE id = 9 FOR UPDATE NOWAIT; DELETE FROM job WHERE id = 8; COMMIT");
+        cluster.executeStatement(holder, "COMMIT");
+        assertThat(cluster.awaitResult(scan).errorNumber()).isZero();
     }
 
     /** The query counts the entries of both ranges, with scans that are as uncertified as those of SKIP LOCKED. */

@@ -122,6 +122,20 @@ class UncommittedInsertTest {
     }
 
     @Test
+    void insertLocksTheKeysBeyondItsFirstRequest() {
+        cluster.executeStatement(
+                writer,
+                IntStream.range(10, 20_011)
+                        .mapToObj(id -> "(" + id + ", 7, 0)")
+                        .collect(joining(",", "INSERT INTO seat VALUES ", "")));
+        cluster.executeStatement(reader, "BEGIN");
+
+        assertError(reader, "SELECT id FROM seat WHERE id = 20010 FOR UPDATE NOWAIT", Response.LOCK_NOT_AVAILABLE);
+        assertError(reader, "INSERT INTO seat VALUES (10010, 0, 0)", LOCK_WAIT_TIMEOUT);
+        assertError(reader, INSERT, 0);
+    }
+
+    @Test
     void largeInsertExcludesOnAnotherNode() {
         cluster.executeStatement(
                 writer,

@@ -46,7 +46,8 @@ class RolledBackDeltaTest {
 
     @Test
     void snapshotDoesNotAdvanceToAStateInWhichTheGuardIsFalse() {
-        counter.beginWithDeltas(Map.of(first, BEGIN_SALE, second, "BEGIN; UPDATE event SET sold = sold + 1 WHERE id = 1"));
+        counter.beginWithDeltas(
+                Map.of(first, BEGIN_SALE, second, "BEGIN; UPDATE event SET sold = sold + 1 WHERE id = 1"));
         second.execute("UPDATE flag SET is_set = 1; COMMIT");
 
         assertThat(first.getErrorNumber("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))

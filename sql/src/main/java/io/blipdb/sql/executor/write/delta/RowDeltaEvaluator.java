@@ -1,9 +1,6 @@
 package io.blipdb.sql.executor.write.delta;
 
 import com.google.common.math.LongMath;
-import java.util.Collection;
-import java.util.ArrayList;
-import java.util.List;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.sql.executor.write.delta.RowDelta.Guard;
@@ -13,7 +10,10 @@ import io.blipdb.sql.executor.write.delta.RowDelta.Step;
 import io.blipdb.sql.executor.write.delta.RowDelta.Term;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.codec.RowCells;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link RowDelta} on an encoded row. It uses only integer arithmetic, so all nodes agree. */
@@ -43,7 +43,11 @@ public final class RowDeltaEvaluator implements DeltaEvaluator {
 
     @Override
     public boolean isApplicableAfter(byte[] value, byte[] delta, Collection<byte[]> reservations) {
-        return applyAfterReservations(value, delta, reservations.stream().map(RowDelta::decode).toList()) != null;
+        return applyAfterReservations(
+                        value,
+                        delta,
+                        reservations.stream().map(RowDelta::decode).toList())
+                != null;
     }
 
     /** Only the guards see {@code reservations}. */
