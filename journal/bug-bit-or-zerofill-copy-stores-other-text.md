@@ -6,10 +6,13 @@
 
 **Cause.** Every string column took the text that the source column displays. MySQL does that only when it copies a plain column to a `TEXT` or `BLOB`.
 
-**Fix.** `ColumnAssigner` gives `CHAR`, `VARCHAR`, `BINARY` and `VARBINARY` the digits. The cost: replication refuses a new stored string column whose expression is a `ZEROFILL` column.
+**Fix.** `ColumnAssigner` gives `CHAR`, `VARCHAR`, `BINARY` and `VARBINARY` the digits.
 
-A `TEXT` or `BLOB` gets the digits of any value that is not a column.
+A `TEXT` or `BLOB` gets the digits of any value that is not a copy of a table column, also if a view or derived table computes it.
 
-**Still open** for a computed column of a view or derived table, and for a grouped `MAX`. There MySQL's text depends on whether its plan has a temporary table.
+**Still open** for a `MAX` that is grouped or in a derived table, and for a computed `DOUBLE(M, D)`. There MySQL's text depends on whether its plan has a temporary table:
+`MAX` of one `BIT` column is stored as `65` if it is grouped by the primary key, and as `A` by a column without an index. No rule without MySQL's plan gives both.
 
-**Tests.** `WriteDifferentialTest.copiedNumberKeepsItsDisplayFormatOnlyInALargeObject`, `QueryComparisonTest.computedNumberIsStoredInALargeObjectAsItsDigits` and, for the open case, `SqlKnownIssuesTest.computedBitOfADerivedTableIsStoredAsItsDigits`.
+**Tests.** `WriteDifferentialTest.copiedNumberKeepsItsDisplayFormatOnlyInALargeObject`, and `computedNumberIsStoredInALargeObjectAsItsDigits` and `computedBitOfADerivedTableIsStoredAsItsDigits` in `QueryComparisonTest`. For the open cases, `SqlKnownIssuesTest.computedNumberIsStoredWithTheTextOfMySql`.
+
+Cost: replication refuses a new stored string column whose expression is a `ZEROFILL` column.

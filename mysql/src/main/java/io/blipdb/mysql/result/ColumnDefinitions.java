@@ -31,7 +31,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
     private static final int AUTO_INCREMENT_FLAG = 1 << 9;
     private static final int SET_FLAG = 1 << 11;
     private static final ResultColumn.Origin NO_ORIGIN =
-            new ResultColumn.Origin("", "", "", "", false, false, false, false, false);
+            new ResultColumn.Origin("", "", "", "", false, false, false, false, false, false);
 
     static ColumnDefinitions of(ResultDescription description, CharacterSet characterSet) {
         if (description.getEncoding() instanceof ColumnDefinitions cached && cached.characterSet == characterSet) {

@@ -55,7 +55,7 @@ final class HiddenTables extends ViewDescriber implements QualifiedColumnListene
     }
 
     @Override
-    public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {
+    public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns, List<SourceTable> tables) {
         SourceTable table = columns.getFirst().table();
         if (wildcard.table() != null && table.getDatabaseName() == null) {
             aliasesByNode.put(wildcard, table.getAlias());

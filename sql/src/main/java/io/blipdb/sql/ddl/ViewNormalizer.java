@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Lists;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.ErrorCode;
@@ -71,12 +70,12 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
     }
 
     @Override
-    public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {
+    public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns, List<SourceTable> tables) {
         wildcardColumnCounts.put(wildcard, columns.size());
         rewriter.replaceWildcard(
                 wildcard,
                 columns.stream()
-                        .map(column -> quoteQualifier(column, Lists.transform(columns, TableColumn::table))
+                        .map(column -> quoteQualifier(column, tables)
                                 + SqlQuoting.quoteIdentifier(column.getName()))
                         .collect(joining(", ")));
     }
@@ -116,7 +115,13 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
         String database = table.getDatabaseName();
         boolean isAliasShared = tables.stream()
                 .anyMatch(other -> !other.equals(table) && other.getAlias().equals(table.getAlias()));
-        return (isAliasShared && database != null ? SqlQuoting.quoteIdentifier(database) + "." : "")
+        // A name with a database would denote an earlier derived table's column. Without it, it is ambiguous, as in MySQL.
+        boolean isShadowed = tables.stream()
+                .takeWhile(other -> !other.equals(table))
+                .filter(other -> other.getDatabaseName() == null && other.getAlias().equals(table.getAlias()))
+                .flatMap(other -> other.getRelation().getColumns().stream())
+                .anyMatch(other -> other.description().name().equalsIgnoreCase(column.getName()));
+        return (isAliasShared && !isShadowed && database != null ? SqlQuoting.quoteIdentifier(database) + "." : "")
                 + SqlQuoting.quoteIdentifier(table.getAlias()) + ".";
     }
 }

@@ -18,6 +18,7 @@ public record ResultColumn(
      * The names and key flags that the protocol's column definition carries.
      *
      * @param isMerged whether the column is selected from a view or derived table that MySQL does not materialize
+     * @param isComputed whether a view or derived table computes the column, other than by MIN or MAX
      */
     public record Origin(
             String databaseName,
@@ -28,11 +29,16 @@ public record ResultColumn(
             boolean uniqueKey,
             boolean multipleKey,
             boolean autoIncrement,
-            boolean isMerged) {}
+            boolean isMerged, boolean isComputed) {}
 
     /** Creates a nullable computed column. */
     public ResultColumn(String name, SqlType type) {
         this(name, type, true, null);
+    }
+
+    /** Returns whether this is a copy of a table column, whose display format MySQL keeps in a TEXT or BLOB. */
+    public boolean isColumnCopy() {
+        return origin != null && !origin.isComputed;
     }
 
     /** Describes this column as one of {@code view}, whose users must not learn the names in its definition. */
@@ -52,6 +58,6 @@ public record ResultColumn(
                                 origin.uniqueKey,
                                 origin.multipleKey,
                                 origin.autoIncrement,
-                                origin.isMerged));
+                                origin.isMerged, origin.isComputed));
     }
 }

@@ -535,4 +535,30 @@ class QueryComparisonTest {
                 INSERT IGNORE INTO sale VALUES ('2026-01-02 %1$s');
                 SELECT CONCAT_WS('/', sold_at, DATE('2026-01-02 %1$s')) FROM sale""".formatted(time));
     }
+
+    /** MySQL reports the ambiguity when the view is read, and BlipDB when it is created. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "*"})
+    void viewDoesNotReadADerivedTableInsteadOfATableOfTheSameName(String item) throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=false", connector -> {
+            var session = connector.openSession();
+            session.executeScript("CREATE TABLE seat (id INT); INSERT INTO seat VALUES (2)");
+            try (Statement statement = session.connection().createStatement()) {
+                statement.execute("CREATE VIEW report AS SELECT " + item + " FROM (SELECT 1 AS id) seat RIGHT JOIN seat USING (id)");
+                return String.valueOf(statement.execute("SELECT * FROM report"));
+            } catch (SQLException error) {
+                return "error " + error.getErrorCode();
+            }
+        });
+    }
+
+    @Test
+    void computedBitOfADerivedTableIsStoredAsItsDigits() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (code BIT(8));
+                INSERT INTO seat VALUES (65);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report SELECT * FROM (SELECT COALESCE(code) FROM seat) d;
+                SELECT note FROM report""");
+    }
 }

@@ -66,17 +66,6 @@ class SqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[65], BlipDB: \\[A]")
-    void computedBitOfADerivedTableIsStoredAsItsDigits() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (code BIT(8));
-                INSERT INTO seat VALUES (65);
-                CREATE TABLE report (note TEXT);
-                INSERT INTO report SELECT * FROM (SELECT COALESCE(code) FROM seat) d;
-                SELECT note FROM report""");
-    }
-
-    @Test
     @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0, x], BlipDB: \\[0.0+, x]")
     void computedZeroInAUnionWithTextHasNoFraction() throws Exception {
         servers.assertSameResult(
@@ -187,16 +176,6 @@ class SqlKnownIssuesTest {
                 """ + query);
     }
 
-    @Test
-    @ExpectedFailure(issue = "view_confuses_tables_with_one_alias", message = "MySQL: error 1052, BlipDB: \\[null]")
-    void viewDoesNotReadADerivedTableInsteadOfATableOfTheSameName() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT);
-                INSERT INTO seat VALUES (2);
-                CREATE VIEW report AS SELECT id FROM (SELECT 1 AS id) seat RIGHT JOIN seat USING (id);
-                SELECT * FROM report""");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"ADDTIME", "SUBTIME"})
     @ExpectedFailure(issue = "addtime_accepts_conditional_datetime", message = "MySQL: \\[null], BlipDB: \\[2024-01-01")
@@ -301,5 +280,17 @@ class SqlKnownIssuesTest {
     @ExpectedFailure(issue = "datetime_suffix_is_dropped", message = "MySQL: \\[1], BlipDB: \\[0]")
     void dateTimeWithASuffixIsInvalid(String text) throws Exception {
         servers.assertSameResult("SELECT DATE('" + text + "') IS NULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MAX(code) FROM seat GROUP BY weight", "MAX(flags) FROM seat GROUP BY id", "COALESCE(weight) FROM seat"})
+    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[(0065|65|2.5)], BlipDB: \\[(65|A|2.50)]")
+    void computedNumberIsStoredWithTheTextOfMySql(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY, code INT(4) ZEROFILL, flags BIT(8), weight DOUBLE(7, 2));
+                INSERT INTO seat VALUES (1, 65, 65, 2.5), (2, 65, 65, 2.5);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report SELECT %s;
+                SELECT DISTINCT note FROM report""".formatted(query));
     }
 }

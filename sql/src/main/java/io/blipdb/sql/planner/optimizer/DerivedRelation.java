@@ -49,6 +49,11 @@ public final class DerivedRelation implements Relation {
     }
 
     @Override
+    public boolean isQueryBlock() {
+        return query.isQueryBlock();
+    }
+
+    @Override
     public boolean isMerged() {
         return query.isMerged();
     }

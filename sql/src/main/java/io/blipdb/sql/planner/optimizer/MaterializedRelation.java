@@ -29,6 +29,11 @@ public final class MaterializedRelation implements Relation {
     }
 
     @Override
+    public boolean isQueryBlock() {
+        return query.isQueryBlock();
+    }
+
+    @Override
     public Plan planAccess(List<Restriction> restrictions) {
         List<Restriction> constants = restrictions.stream()
                 .map(restriction ->

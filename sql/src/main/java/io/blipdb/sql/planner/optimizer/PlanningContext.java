@@ -73,7 +73,7 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
     default void recordLockingRead() {}
 
     /** Reports the {@code columns} to which {@code wildcard} expands. */
-    default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {}
+    default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns, List<SourceTable> tables) {}
 
     /** Reports the table or view to which {@code name}, outside any view, refers. */
     default void recordTableName(TableName name, QualifiedName resolvedName) {}

@@ -69,6 +69,11 @@ public record QueryBlock(
     }
 
     @Override
+    public boolean isQueryBlock() {
+        return true;
+    }
+
+    @Override
     public boolean isMerged() {
         return returnsJoinedRows() && !joins.tables().isEmpty();
     }

@@ -50,6 +50,11 @@ public interface Relation {
      */
     default void deferComputations() {}
 
+    /** Returns whether this is a single SELECT, whose columns are its select items. */
+    default boolean isQueryBlock() {
+        return false;
+    }
+
     /** Returns whether this is a query whose rows are the joined rows of its tables. */
     default boolean isMerged() {
         return false;

@@ -244,8 +244,8 @@ public final class SetRelation implements Relation {
     /** MySQL makes columns of the results of a set operation, and of a grouped MIN or MAX. */
     private boolean isColumnCopy(Relation operand, int position) {
         RelationColumn column = operand.getColumns().get(position);
-        return !(operand instanceof QueryBlock)
-                || column.description().origin() != null
+        return !operand.isQueryBlock()
+                || column.description().isColumnCopy()
                 || (hasGroupKeys(operand) && state.getExtremumOutputSlots().get(column.slot()));
     }
 

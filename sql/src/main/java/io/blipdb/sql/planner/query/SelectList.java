@@ -84,7 +84,7 @@ final class SelectList {
                     ? new SqlException(ErrorCode.NO_TABLES_USED)
                     : new SqlException(ErrorCode.BAD_TABLE_ERROR, qualifier.name());
         }
-        scope.getState().getContext().recordWildcard(wildcard, columns);
+        scope.getState().getContext().recordWildcard(wildcard, columns, scope.getNamespace().tables());
         columns.forEach(column -> addNode(scope.createReference(column), column.getName()));
     }
 
@@ -184,10 +184,12 @@ final class SelectList {
         // In MySQL's materialized table, MIN and MAX are table columns with the declared type of their argument.
         int slot =
                 column.table().getRelation().getColumns().get(column.position()).slot();
-        String derivedTableName = scope.getState().getExtremumOutputSlots().get(slot) ? alias : "";
+        boolean isExtremum = scope.getState().getExtremumOutputSlots().get(slot);
+        boolean isComputed = !isExtremum && column.table().getRelation().isQueryBlock();
+        String derivedTableName = isExtremum ? alias : "";
         return origin == null
                 ? new ResultColumn.Origin(
-                        "", alias, derivedTableName, column.getName(), false, false, false, false, false)
+                        "", alias, derivedTableName, column.getName(), false, false, false, false, false, isComputed)
                 : new ResultColumn.Origin(
                         origin.databaseName(),
                         alias,
@@ -197,7 +199,7 @@ final class SelectList {
                         origin.uniqueKey(),
                         origin.multipleKey(),
                         origin.autoIncrement(),
-                        column.table().getRelation().isMerged());
+                        column.table().getRelation().isMerged(), origin.isComputed());
     }
 
     /** Returns the index of the item that an ORDER BY or GROUP BY {@code key} denotes by position or name, or -1. */

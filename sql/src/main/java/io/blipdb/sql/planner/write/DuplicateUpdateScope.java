@@ -159,7 +159,7 @@ final class DuplicateUpdateScope implements Scope {
                 plan,
                 listedColumns,
                 plan.getResultColumns().stream()
-                        .map(column -> isStreamed && column.origin() == null
+                        .map(column -> isStreamed && !column.isColumnCopy()
                                 ? column.type().withoutDisplayFormat()
                                 : column.type())
                         .toList());
