@@ -8,7 +8,7 @@
 
 **Fix.** The selected branch is converted directly. `Version3Rules` keeps the earlier result for generated columns of earlier releases, whose stored values must stay valid, and for checks, whose definitions have no version.
 
-**Still open** there, as `stored_expression_keeps_earlier_conversion`. Also open for a `CASE` with a computed operand and for a derived table, whose bound expressions hide the branches. No fix was tried for those.
+**Still open** there, as `stored_expression_keeps_earlier_conversion`. Also open for a derived table, whose column hides the branches. No fix was tried for that.
 
 **Tests.** `QueryComparisonTest.castToTextKeepsTheScaleOfTheSelectedBranch` and `GeneratedTextTest.onlyAnEarlierColumnKeepsAChangedConversion`. For the open cases, `checkConvertsLikeAQuery` and `castOfAnIndirectConditionalKeepsTheScaleOfItsBranch` in `SqlKnownIssuesTest`.
 

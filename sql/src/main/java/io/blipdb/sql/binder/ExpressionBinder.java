@@ -1,6 +1,7 @@
 package io.blipdb.sql.binder;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.BindingContext;
@@ -39,6 +40,7 @@ import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Resolves and type-checks the syntax tree of an expression, producing its evaluator. */
@@ -48,6 +50,7 @@ public final class ExpressionBinder {
     private final BindingContext context;
     private final Scope scope;
     private final Collation collation;
+    private final Set<ExpressionNode> amountNodes = Sets.newIdentityHashSet();
 
     public ExpressionBinder(BindingContext context, Scope scope) {
         this(context, scope, context.getConnectionCollation());
@@ -63,7 +66,8 @@ public final class ExpressionBinder {
     public Expression bind(ExpressionNode node) {
         PlanningMemory.countStep();
         Expression special = scope.bindSpecial(node);
-        return special != null ? special : bindNode(node);
+        Expression bound = special != null ? special : bindNode(node);
+        return amountNodes.contains(node) ? TimeAmounts.rejectDate(bound) : bound;
     }
 
     /** Binds the elements of a row constructor, or any other {@code node} as a row of one element. */
@@ -95,6 +99,9 @@ public final class ExpressionBinder {
 
     private Expression bindNode(ExpressionNode node) {
         deriveParameterTypes(node);
+        if (node instanceof ExpressionNode.FunctionCall call) {
+            amountNodes.addAll(TimeAmounts.findNodesKeepingDate(call));
+        }
         return switch (node) {
             case ExpressionNode.Literal literal -> Literals.bindLiteral(literal, collation);
             case ExpressionNode.IntroducedLiteral literal -> Literals.toIntroducedConstant(literal, collation);
@@ -218,6 +225,7 @@ public final class ExpressionBinder {
         }
         return CachedValue.shareOperand(
                 ListedStrings.toCommonCollation(bind(selection.operand()), conditions),
+                true,
                 operand -> Conditionals.createCase(
                         conditions.stream()
                                 .map(candidate -> Comparisons.createCaseTest(operand, candidate))

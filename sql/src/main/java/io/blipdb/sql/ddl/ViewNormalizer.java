@@ -75,8 +75,7 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
         rewriter.replaceWildcard(
                 wildcard,
                 columns.stream()
-                        .map(column -> quoteQualifier(column, tables)
-                                + SqlQuoting.quoteIdentifier(column.getName()))
+                        .map(column -> quoteQualifier(column, tables) + SqlQuoting.quoteIdentifier(column.getName()))
                         .collect(joining(", ")));
     }
 
@@ -115,10 +114,12 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
         String database = table.getDatabaseName();
         boolean isAliasShared = tables.stream()
                 .anyMatch(other -> !other.equals(table) && other.getAlias().equals(table.getAlias()));
-        // A name with a database would denote an earlier derived table's column. Without it, it is ambiguous, as in MySQL.
+        // A name with a database would denote an earlier derived table's column. Without it, it is ambiguous, as in
+        // MySQL.
         boolean isShadowed = tables.stream()
                 .takeWhile(other -> !other.equals(table))
-                .filter(other -> other.getDatabaseName() == null && other.getAlias().equals(table.getAlias()))
+                .filter(other ->
+                        other.getDatabaseName() == null && other.getAlias().equals(table.getAlias()))
                 .flatMap(other -> other.getRelation().getColumns().stream())
                 .anyMatch(other -> other.description().name().equalsIgnoreCase(column.getName()));
         return (isAliasShared && !isShadowed && database != null ? SqlQuoting.quoteIdentifier(database) + "." : "")

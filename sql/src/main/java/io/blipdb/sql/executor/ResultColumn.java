@@ -29,7 +29,8 @@ public record ResultColumn(
             boolean uniqueKey,
             boolean multipleKey,
             boolean autoIncrement,
-            boolean isMerged, boolean isComputed) {}
+            boolean isMerged,
+            boolean isComputed) {}
 
     /** Creates a nullable computed column. */
     public ResultColumn(String name, SqlType type) {
@@ -58,6 +59,7 @@ public record ResultColumn(
                                 origin.uniqueKey,
                                 origin.multipleKey,
                                 origin.autoIncrement,
-                                origin.isMerged, origin.isComputed));
+                                origin.isMerged,
+                                origin.isComputed));
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -22,13 +24,28 @@ public final class CachedValue implements Evaluator {
 
     /** Builds an expression that refers to {@code operand} several times but evaluates it once, as BETWEEN does. */
     public static Expression shareOperand(Expression operand, Function<Expression, Expression> bodyFactory) {
+        return shareOperand(operand, false, bodyFactory);
+    }
+
+    /** If {@code exposesBranches}, a DECIMAL selection stays one, so that its readers can use the scale of each branch. */
+    public static Expression shareOperand(
+            Expression operand, boolean exposesBranches, Function<Expression, Expression> bodyFactory) {
         if (Coercions.isLeaf(operand)) {
             return bodyFactory.apply(operand);
         }
         CachedValue shared = new CachedValue(operand);
         Expression body = bodyFactory.apply(shared.toExpression());
+        return exposesBranches
+                        && body instanceof CaseSelection selection
+                        && body.type().kind() == TypeKind.DECIMAL
+                        && !Version3Rules.keepsEarlierBinding()
+                ? selection.mapFirstCondition(shared::clearValueBefore)
+                : shared.clearValueBefore(body);
+    }
+
+    private Expression clearValueBefore(Expression body) {
         return replaceEvaluator(body, (row, context) -> {
-            context.getExecutionCache().remove(shared);
+            context.getExecutionCache().remove(this);
             return body.evaluate(row, context);
         });
     }

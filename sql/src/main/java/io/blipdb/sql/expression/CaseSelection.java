@@ -3,8 +3,10 @@ package io.blipdb.sql.expression;
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** CASE: the result of the first true condition. {@code results} has one more element, the ELSE result. */
@@ -40,6 +42,12 @@ public final class CaseSelection implements Expression {
                                 ? nested.keepBranchScales()
                                 : Coercions.roundToScale(result))
                         .toList());
+    }
+
+    CaseSelection mapFirstCondition(UnaryOperator<Expression> mapper) {
+        List<Expression> mappedConditions = new ArrayList<>(conditions);
+        mappedConditions.set(0, mapper.apply(conditions.getFirst()));
+        return new CaseSelection(type, mappedConditions, results);
     }
 
     CaseSelection convertResults(SqlType target) {

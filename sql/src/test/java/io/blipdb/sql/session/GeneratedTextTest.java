@@ -127,7 +127,11 @@ class GeneratedTextTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"LENGTH(CAST(IF(id, id, price) AS CHAR))|4", "IFNULL(MINUTE(hold), 9)|9", "ISNULL(DATE(sold_at))|0"
+            value = {
+                "LENGTH(CAST(IF(id, id, price) AS CHAR))|4",
+                "IFNULL(MINUTE(hold), 9)|9",
+                "ISNULL(DATE(sold_at))|0",
+                "ISNULL(ADDTIME(MAKEDATE(2026, id), MAKEDATE(2026, id) + INTERVAL 1 HOUR))|0"
             })
     void onlyAnEarlierColumnKeepsAChangedConversion(String expression, String earlierValue) {
         client.execute("SET sql_mode = ''");

@@ -544,7 +544,8 @@ class QueryComparisonTest {
             var session = connector.openSession();
             session.executeScript("CREATE TABLE seat (id INT); INSERT INTO seat VALUES (2)");
             try (Statement statement = session.connection().createStatement()) {
-                statement.execute("CREATE VIEW report AS SELECT " + item + " FROM (SELECT 1 AS id) seat RIGHT JOIN seat USING (id)");
+                statement.execute("CREATE VIEW report AS SELECT " + item
+                        + " FROM (SELECT 1 AS id) seat RIGHT JOIN seat USING (id)");
                 return String.valueOf(statement.execute("SELECT * FROM report"));
             } catch (SQLException error) {
                 return "error " + error.getErrorCode();
@@ -560,5 +561,31 @@ class QueryComparisonTest {
                 CREATE TABLE report (note TEXT);
                 INSERT INTO report SELECT * FROM (SELECT COALESCE(code) FROM seat) d;
                 SELECT note FROM report""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(SELECT sold_at FROM sale)", "sold_at + INTERVAL 1 DAY"})
+    void computedDateTimeIsNotATimeInterval(String operand) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (sold_at DATETIME);
+                INSERT INTO sale VALUES ('2024-01-01 10:00:00');
+                SELECT ADDTIME(sold_at, %s) FROM sale""".formatted(operand));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADDTIME", "SUBTIME"})
+    void conditionalWithADateIsNotATimeInterval(String functionName) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, sold_at DATETIME, paid_at TIMESTAMP);
+                INSERT INTO sale VALUES (1, '2024-01-01 10:00:00', '2024-01-02 03:00:00');
+                SELECT %s(sold_at, IF(id = 1, sold_at, paid_at)) FROM sale""".formatted(functionName));
+    }
+
+    @Test
+    void caseWithAComputedOperandKeepsTheScaleOfItsBranch() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
+                INSERT INTO sale VALUES (1, 1), (2, 1);
+                SELECT CAST(CASE id + 0 WHEN 1 THEN 2 ELSE price END AS CHAR) FROM sale ORDER BY id""");
     }
 }

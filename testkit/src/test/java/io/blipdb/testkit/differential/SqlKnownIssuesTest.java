@@ -151,16 +151,6 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(SELECT sold_at FROM sale)", "sold_at + INTERVAL 1 DAY"})
-    @ExpectedFailure(issue = "addtime_accepts_conditional_datetime", message = "MySQL: \\[null], BlipDB: \\[2024-01-01")
-    void computedDateTimeIsNotATimeInterval(String operand) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (sold_at DATETIME);
-                INSERT INTO sale VALUES ('2024-01-01 10:00:00');
-                SELECT ADDTIME(sold_at, %s) FROM sale""".formatted(operand));
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT weight FROM sale UNION ALL SELECT 'x'",
@@ -174,16 +164,6 @@ class SqlKnownIssuesTest {
                 CREATE TABLE sale (id INT, weight FLOAT, price DOUBLE(6, 2), season YEAR);
                 INSERT INTO sale VALUES (1, 1.1, 2.5, 0);
                 """ + query);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"ADDTIME", "SUBTIME"})
-    @ExpectedFailure(issue = "addtime_accepts_conditional_datetime", message = "MySQL: \\[null], BlipDB: \\[2024-01-01")
-    void conditionalWithADateIsNotATimeInterval(String functionName) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, sold_at DATETIME, paid_at TIMESTAMP);
-                INSERT INTO sale VALUES (1, '2024-01-01 10:00:00', '2024-01-02 03:00:00');
-                SELECT %s(sold_at, IF(id = 1, sold_at, paid_at)) FROM sale""".formatted(functionName));
     }
 
     @ParameterizedTest
@@ -255,18 +235,6 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "CAST(CASE id + 0 WHEN 1 THEN 2 ELSE price END AS CHAR) FROM sale",
-                "CAST(amount AS CHAR) FROM (SELECT IF(id = 1, 2, price) AS amount FROM sale) d"
-            })
-    @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
-    void castOfAnIndirectConditionalKeepsTheScaleOfItsBranch(String query) throws Exception {
-        servers.assertSameResult(
-                "CREATE TABLE sale (id INT, price DECIMAL(5, 2)); INSERT INTO sale VALUES (1, 1); SELECT " + query);
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"CAST(IF(id = 1, 2, price) AS CHAR) = '2'", "TIME(CONCAT(':', id)) IS NOT NULL"})
     @ExpectedFailure(issue = "stored_expression_keeps_earlier_conversion", message = "MySQL: 1 affected, BlipDB: error")
     void checkConvertsLikeAQuery(String condition) throws Exception {
@@ -283,8 +251,15 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"MAX(code) FROM seat GROUP BY weight", "MAX(flags) FROM seat GROUP BY id", "COALESCE(weight) FROM seat"})
-    @ExpectedFailure(issue = "bit_or_zerofill_copy_stores_other_text", message = "MySQL: \\[(0065|65|2.5)], BlipDB: \\[(65|A|2.50)]")
+    @ValueSource(
+            strings = {
+                "MAX(code) FROM seat GROUP BY weight",
+                "MAX(flags) FROM seat GROUP BY id",
+                "COALESCE(weight) FROM seat"
+            })
+    @ExpectedFailure(
+            issue = "bit_or_zerofill_copy_stores_other_text",
+            message = "MySQL: \\[(0065|65|2.5)], BlipDB: \\[(65|A|2.50)]")
     void computedNumberIsStoredWithTheTextOfMySql(String query) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE seat (id INT PRIMARY KEY, code INT(4) ZEROFILL, flags BIT(8), weight DOUBLE(7, 2));
@@ -292,5 +267,24 @@ class SqlKnownIssuesTest {
                 CREATE TABLE report (note TEXT);
                 INSERT INTO report SELECT %s;
                 SELECT DISTINCT note FROM report""".formatted(query));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
+    void castOfAnIndirectConditionalKeepsTheScaleOfItsBranch() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
+                INSERT INTO sale VALUES (1, 1);
+                SELECT CAST(amount AS CHAR) FROM (SELECT IF(id = 1, 2, price) AS amount FROM sale) d""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ANY_VALUE", "MAX"})
+    @ExpectedFailure(issue = "addtime_rejects_aggregated_datetime", message = "MySQL: \\[0], BlipDB: \\[1]")
+    void aggregatedDateTimeIsATimeInterval(String functionName) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT PRIMARY KEY, sold_at DATETIME);
+                INSERT INTO sale VALUES (1, '2024-01-01 10:00:00');
+                SELECT ADDTIME(sold_at, %s(sold_at)) IS NULL FROM sale GROUP BY id""".formatted(functionName));
     }
 }

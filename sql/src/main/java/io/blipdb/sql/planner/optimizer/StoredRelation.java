@@ -64,7 +64,8 @@ public final class StoredRelation implements Relation {
                 uniqueKey,
                 multipleKey,
                 column.isAutoIncrement(),
-                false, false);
+                false,
+                false);
         return new ResultColumn(column.name(), column.type(), column.nullable(), origin);
     }
 

@@ -84,7 +84,9 @@ final class SelectList {
                     ? new SqlException(ErrorCode.NO_TABLES_USED)
                     : new SqlException(ErrorCode.BAD_TABLE_ERROR, qualifier.name());
         }
-        scope.getState().getContext().recordWildcard(wildcard, columns, scope.getNamespace().tables());
+        scope.getState()
+                .getContext()
+                .recordWildcard(wildcard, columns, scope.getNamespace().tables());
         columns.forEach(column -> addNode(scope.createReference(column), column.getName()));
     }
 
@@ -199,7 +201,8 @@ final class SelectList {
                         origin.uniqueKey(),
                         origin.multipleKey(),
                         origin.autoIncrement(),
-                        column.table().getRelation().isMerged(), origin.isComputed());
+                        column.table().getRelation().isMerged(),
+                        origin.isComputed());
     }
 
     /** Returns the index of the item that an ORDER BY or GROUP BY {@code key} denotes by position or name, or -1. */
