@@ -1,0 +1,13 @@
+# Increments deadlock if their counter stops being hot while they wait (open)
+
+**Found by** an independent test of the core.
+
+**Symptom.** A transaction locks a hot counter with `FOR UPDATE` and writes another row. Eight transactions of one guarded decrement wait for it, and its node pauses for 4 s.
+After its commit, seven of the eight get 1213. Without the pause all succeed.
+
+**Cause.** The waiters are granted `INCREMENT` locks together, and execute again because of the holder's commit. After 3 s without a use, `ContentionTracker.isHotCounter` is false,
+so each now requests an exclusive lock while it keeps the first.
+
+**Open.** No fix was tried. A transaction that holds an `INCREMENT` lock could always add a delta, or release that lock before it requests an exclusive one.
+
+**Test.** `ContentionKnownIssuesTest.incrementsOfOneRowDoNotDeadlockAfterALongWait`, expected to fail.

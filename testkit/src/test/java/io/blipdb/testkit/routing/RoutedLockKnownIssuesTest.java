@@ -1,0 +1,102 @@
+package io.blipdb.testkit.routing;
+
+import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import io.blipdb.testkit.routing.SimulatedClient.Response;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Open bugs in which a routed session leaves locks on its previous node. All times are virtual. */
+@Timeout(300)
+class RoutedLockKnownIssuesTest {
+    private static final String LOCK_QUERY = "SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE SKIP LOCKED";
+
+    private final Scheduler scheduler = new Scheduler(1);
+
+    @AutoClose
+    private final RoutedCluster cluster =
+            new RoutedCluster(scheduler, ClusterProfile.createDefault(3), new Trace(scheduler, null));
+
+    private final ScriptedRouter router = new ScriptedRouter("router", cluster);
+
+    @BeforeEach
+    void createSchema() {
+        router.executeRequest(router.openClient(), """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.seat (id INT PRIMARY KEY);
+                INSERT INTO shop.seat VALUES (1)""");
+    }
+
+    /** The stalled store keeps the node from applying the grant before its pause. */
+    @Test
+    @ExpectedFailure(issue = "moved_autocommit_skips_own_lock", message = "the free rows.*\\[\\]")
+    void movedAutocommitStatementGetsTheRowOfItsFirstAttempt() {
+        SimulatedClient client = router.openClient();
+        SimulatedNode node = findNode(client);
+        long requestCount = countLockRequests(node);
+        CompletableFuture<Response> read = ScriptedRouter.sendCommand(client, COM_QUERY, LOCK_QUERY);
+        cluster.waitUntil(() -> countLockRequests(node) > requestCount, () -> "the node requests the lock");
+        Runnable resume = ProcessFaults.stallDevice(node.getStoreDevice());
+        cluster.runFor(Duration.ofMillis(20));
+        router.pauseNode(node.getId(), Duration.ofSeconds(1));
+        resume.run();
+
+        assertThat(router.awaitResponse(read).values()).as("the free rows").containsExactly("1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "ended_routed_transaction_keeps_locks", message = "the free rows.*\\[\\]")
+    void disconnectDuringACutReleasesRowLocks() {
+        SimulatedClient holder = router.openClient();
+        router.executeRequest(holder, "BEGIN; " + LOCK_QUERY);
+        Runnable resume = ProcessFaults.stallDevice(
+                cluster.getRoute(findNode(holder).getId()).requests());
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        holder.disconnect();
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        resume.run();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "ended_routed_transaction_keeps_locks", message = "the free rows.*\\[\\]")
+    void rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction() {
+        SimulatedClient holder = router.openClient();
+        router.executeRequest(holder, "START TRANSACTION WITH CONSISTENT SNAPSHOT; " + LOCK_QUERY);
+        findNode(holder).kill();
+        router.executeRequest(holder, "ROLLBACK");
+
+        assertThat(router.executeRequest(holder, LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
+    private static long countLockRequests(SimulatedNode node) {
+        return node.getProcess()
+                .getTransactionManager()
+                .getStatus()
+                .counters()
+                .getOrDefault("cluster_lock_requests", 0L);
+    }
+
+    /** A transaction that has asked for its node's name cannot be replayed on another node. */
+    private SimulatedNode findNode(SimulatedClient client) {
+        String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();
+        return cluster.getNodes().getNode(Integer.parseInt(name.substring("node".length())));
+    }
+}
