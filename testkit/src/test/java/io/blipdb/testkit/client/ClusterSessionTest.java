@@ -4,11 +4,13 @@ import static io.blipdb.testkit.client.ClientDatabase.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.fault.host.SystemCommands;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -72,6 +74,32 @@ class ClusterSessionTest {
                     .as("error 1047 rolls the transaction back")
                     .isEmpty();
         }
+    }
+
+    /** Connector/J ignores error 1047 of the preparation, and sends the statement as text. */
+    @Test
+    @ExpectedFailure(issue = "refused_prepare_commits_half_transaction", message = "the booking count.*\"1\"")
+    void transactionStaysAtomicAfterARefusedPreparation() throws Exception {
+        try (Connection writer = DriverManager.getConnection(
+                database.getUrl("mysql", 0) + "?useServerPrepStmts=true", "root", database.getPassword())) {
+            writer.setAutoCommit(false);
+            execute(writer, "INSERT INTO booking VALUES (1, NULL)");
+            PreparedStatement insert;
+            try (AutoCloseable _ = pauseNode(1);
+                    AutoCloseable _ = pauseNode(2)) {
+                insert = writer.prepareStatement("INSERT INTO booking VALUES (2, NULL)");
+            }
+            database.getCluster().start();
+            try (insert) {
+                insert.executeUpdate();
+                writer.commit();
+            } catch (SQLTransactionRollbackException _) {
+                writer.rollback();
+            }
+        }
+        assertThat(database.execute("SELECT COUNT(*) FROM booking").getFirst())
+                .as("the booking count")
+                .isIn("0", "2");
     }
 
     @Test

@@ -57,6 +57,7 @@ final class SimulatedClient implements ClientLink {
     private Expected expected = Expected.GREETING;
     private byte sequenceId;
     private int successCount;
+    private long pendingBytes;
     private boolean isPreparing;
     private boolean isClosed;
 
@@ -83,6 +84,11 @@ final class SimulatedClient implements ClientLink {
         authenticationSwitchListener = listener;
     }
 
+    /** Reports {@code pendingBytes} of output that the client's socket has not accepted. */
+    void setPendingBytes(long pendingBytes) {
+        this.pendingBytes = pendingBytes;
+    }
+
     void disconnect() {
         router.getThread().execute(() -> requireNonNull(session).onClientClosed());
     }
@@ -107,7 +113,7 @@ final class SimulatedClient implements ClientLink {
 
     @Override
     public long getPendingBytes() {
-        return 0;
+        return pendingBytes;
     }
 
     @Override
