@@ -7,9 +7,10 @@
 **Cause.** MariaDB's `JSON` is `LONGTEXT` with a `json_valid` check, and its functions treat such a column as a document. BlipDB has the same definition, but MySQL's rule for text.
 
 **Fix.** `JsonTextOperands` recognizes a `LONGTEXT` in `utf8mb4_bin` with that check, and casts it to JSON where a function nests it. As in MariaDB, the property passes through views, derived tables, set operations, subqueries and conditionals.
+In the expressions of a followed table, such a column is enclosed in `JSON_EXTRACT`.
 
 **Cost.** MySQL nests a column of exactly this definition as a string. So do nodes of earlier releases during an upgrade.
 
-**Open** for the expressions of a table's definition. There, adding or dropping the check would change values that are stored or indexed, also by earlier releases. `migrate check` reports them.
+**Open** for the expressions of a table that a dump or a client defines. A rewrite would give a MySQL replica other values. With the rule of queries, adding or dropping the check would change values that are stored or indexed, also by earlier releases. `migrate check` reports them.
 
-**Tests.** `MariaDbFollowerTest.jsonColumnIsNestedAsADocument`; for the open part, `jsonColumnIsNestedAsADocumentInAGeneratedColumn`.
+**Tests.** `MariaDbFollowerTest.jsonColumnIsNestedAsADocument` and `followedGeneratedColumnNestsJsonAsTheSourceDoes`; for the open part, `loadedGeneratedColumnNestsJsonAsTheSourceDoes`.

@@ -1,16 +1,21 @@
 package io.blipdb.sql.binder;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +23,9 @@ import java.util.stream.Stream;
  * JSON text in a document nests it as a document, and any other text as a string.
  */
 public final class JsonTextOperands {
+    private static final Pattern DOCUMENT_FUNCTION =
+            Pattern.compile("(?i)json_(array\\w*|object|set|insert|replace|remove|extract|merge\\w*)");
+
     private final ExpressionBinder binder;
     private final Scope scope;
 
@@ -62,6 +70,37 @@ public final class JsonTextOperands {
             }
         }
         return converted;
+    }
+
+    /** Returns the references to {@code jsonColumnNames} whose values the unbound {@code node} or an operand nests. */
+    public static List<ColumnReference> listNestedColumns(ExpressionNode node, Set<String> jsonColumnNames) {
+        List<ColumnReference> columns = new ArrayList<>();
+        List<ExpressionNode> operands = ExpressionNodes.getChildren(node);
+        for (int index = 0; index < operands.size(); index++) {
+            columns.addAll(listNestedColumns(operands.get(index), jsonColumnNames));
+            if (node instanceof ExpressionNode.FunctionCall call && nestsArgument(call.name(), index)) {
+                List<ExpressionNode> results =
+                        streamFinalResults(operands.get(index)).toList();
+                if (results.stream().allMatch(result -> isDocumentOrNull(result, jsonColumnNames))) {
+                    Iterables.addAll(columns, Iterables.filter(results, ColumnReference.class));
+                }
+            }
+        }
+        return columns;
+    }
+
+    private static Stream<ExpressionNode> streamFinalResults(ExpressionNode node) {
+        List<ExpressionNode> results = listResults(node);
+        return results.isEmpty() ? Stream.of(node) : results.stream().flatMap(JsonTextOperands::streamFinalResults);
+    }
+
+    private static boolean isDocumentOrNull(ExpressionNode node, Set<String> jsonColumnNames) {
+        return switch (node) {
+            case ColumnReference column -> jsonColumnNames.contains(column.name());
+            case ExpressionNode.FunctionCall call ->
+                DOCUMENT_FUNCTION.matcher(call.name()).matches();
+            default -> node.equals(ExpressionNode.Literal.NULL);
+        };
     }
 
     private static boolean nestsArgument(String functionName, int index) {

@@ -57,6 +57,8 @@ final class ImpliedActions {
             }
         }
         implied.editor.nameTableChecks(implied::generateCheckName);
+        implied.editor.convertToDocuments(statement ->
+                NestedJsonColumns.listReferences(statement, name -> catalog.getTable(definition.resolveTable(name))));
         return new SourceDefinition(definition.event(), implied.editor.formatStatement(), definition.statement());
     }
 

@@ -85,10 +85,17 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
         return Collation.findById(id).orElseThrow(() -> SqlException.unsupported(variableName + " with id " + id));
     }
 
-    /** Returns whether this is ALTER TABLE IF EXISTS of a table that {@code catalog} lacks. */
+    /** Returns whether this is ALTER or RENAME TABLE IF EXISTS of a name that {@code catalog} lacks. */
     boolean skipsMissingTable(Catalog catalog) {
-        return statement instanceof SchemaStatement.AlterTable alter
-                && catalog.findTable(resolveTable(alter.name())) == null
+        QualifiedName name = switch (statement) {
+            case SchemaStatement.AlterTable alter -> resolveTable(alter.name());
+            case SchemaStatement.RenameTable rename ->
+                resolveTable(rename.renames().getFirst().oldName());
+            default -> null;
+        };
+        return name != null
+                && catalog.findTable(name) == null
+                && catalog.findView(name) == null
                 && createDialect(event).isConditionalAlteration(event.text());
     }
 

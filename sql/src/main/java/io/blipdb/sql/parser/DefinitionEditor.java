@@ -1,9 +1,13 @@
 package io.blipdb.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -101,6 +105,18 @@ public final class DefinitionEditor {
                     replacedEndsByOffset.put(name.start(), name.end());
                 }
             }
+        }
+    }
+
+    /** Encloses the references that {@code selector} finds in the statement in a call that makes documents of JSON text. */
+    public void convertToDocuments(Function<Statement, List<ColumnReference>> selector) {
+        TokenCursor tokens = openCursor(sql, options);
+        var ranges = tokens.trackRanges();
+        for (ColumnReference column : selector.apply(StatementParser.parseStatement(tokens))) {
+            // MariaDB, which may read the cluster's log, has no cast to JSON.
+            TokenCursor.TextRange range = requireNonNull(ranges.get(column));
+            insertionsByOffset.merge(range.start(), " JSON_EXTRACT(", String::concat);
+            insertionsByOffset.merge(range.end(), ", '$')", String::concat);
         }
     }
 

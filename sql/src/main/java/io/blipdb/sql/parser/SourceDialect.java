@@ -33,7 +33,7 @@ public record SourceDialect(
         return new DefinitionTranslator(createTokenTranslator(text).translateTokens(), this).translateDefinitions();
     }
 
-    /** Returns whether {@code text} is ALTER TABLE IF EXISTS. Its translation lacks that condition. */
+    /** Returns whether {@code text} is ALTER or RENAME TABLE IF EXISTS of one table. Its translation lacks that condition. */
     public boolean isConditionalAlteration(byte[] text) {
         return createTokenTranslator(text).isConditionalAlteration();
     }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -60,7 +61,9 @@ final class TokenTranslator {
     }
 
     boolean isConditionalAlteration() {
-        return matchesAt(0, "ALTER", "TABLE", "IF", "EXISTS");
+        boolean isSingleRename = matchesAt(0, "RENAME")
+                && lexemes.stream().noneMatch(lexeme -> lexeme.text().equals(","));
+        return (matchesAt(0, "ALTER") || isSingleRename) && matchesAt(1, "TABLE", "IF", "EXISTS");
     }
 
     String translateTokens() {
@@ -69,6 +72,9 @@ final class TokenTranslator {
         }
         if (dialect.isMariaDb()) {
             removeLockTimeouts();
+        }
+        if (createsIndex() && matchesAt(1, "OR", "REPLACE")) {
+            translateIndexReplacement();
         }
         boolean isAccountStatement = matchesAt(0, "GRANT")
                 || matchesAt(0, "REVOKE")
@@ -125,12 +131,39 @@ final class TokenTranslator {
         } else if (matchesAt(0, "TRUNCATE")) {
             removeLockTimeout(skipTableName(1));
         }
-        boolean createsIndex = matchesAt(0, "CREATE", "INDEX") || matchesAt(0, "CREATE", "UNIQUE", "INDEX");
+
         for (int index = 0; index < lexemes.size(); index++) {
             if ((isRename && matchesAt(index, ",")) || (matchesAt(0, "DROP", "INDEX") && matchesAt(index, "ON"))) {
                 removeLockTimeout(skipTableName(index + 1));
-            } else if (createsIndex && matchesAt(index, ")")) {
+            } else if (createsIndex() && matchesAt(index, ")")) {
                 removeLockTimeout(index + 1);
+            }
+        }
+    }
+
+    private boolean createsIndex() {
+        int index = matchesAt(1, "OR", "REPLACE") ? 3 : 1;
+        return matchesAt(0, "CREATE") && (matchesAt(index, "INDEX") || matchesAt(index, "UNIQUE", "INDEX"));
+    }
+
+    /** Rewrites CREATE OR REPLACE INDEX as an ALTER TABLE that drops and adds the index. */
+    private void translateIndexReplacement() {
+        int nameIndex = matchesAt(3, "UNIQUE") ? 5 : 4;
+        int onIndex = nameIndex + (matchesAt(nameIndex + 1, "ON") ? 1 : 3);
+        int columnsIndex = skipTableName(onIndex + 1);
+        String tableName = lexemes.subList(onIndex + 1, columnsIndex).stream()
+                .map(Lexeme::text)
+                .collect(joining());
+        replaceText(0, "ALTER");
+        replaceText(1, "TABLE");
+        replaceText(
+                2,
+                "%s DROP INDEX IF EXISTS %s, ADD"
+                        .formatted(tableName, lexemes.get(nameIndex).text()));
+        removeLexemes(onIndex, columnsIndex - onIndex);
+        for (int index = lexemes.size() - 1; index > onIndex && !matchesAt(index, ")"); index--) {
+            if (matchesAt(index, "ALGORITHM") || matchesAt(index, "LOCK")) {
+                lexemes.add(index, new Lexeme(TokenType.WORD, "", ","));
             }
         }
     }

@@ -225,15 +225,6 @@ class MariaDbFollowerTest {
         assertEqualRows("SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale");
     }
 
-    @Test
-    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
-    void jsonColumnIsNestedAsADocumentInAGeneratedColumn() throws Exception {
-        followScript(
-                "CREATE TABLE shop.sale (details JSON, list TEXT AS (JSON_ARRAY(details))); INSERT INTO shop.sale (details) VALUES ('{}')");
-
-        assertEqualRows("SELECT list FROM shop.sale");
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -250,6 +241,32 @@ class MariaDbFollowerTest {
         assertEqualRows("SELECT id FROM shop.report");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (details JSON, list TEXT AS (JSON_ARRAY(details)))",
+                "CREATE TABLE sale (details JSON, list JSON AS (JSON_ARRAY(IFNULL(details, JSON_OBJECT()), IFNULL(details, 'x'))))",
+                "CREATE TABLE sale (draft JSON); ALTER TABLE sale RENAME COLUMN draft TO details, ADD list TEXT AS (JSON_OBJECT('seat', details))",
+                "CREATE TABLE sale (details JSON); ALTER TABLE sale MODIFY details TEXT, ADD list TEXT AS (JSON_ARRAY(details))"
+            })
+    void followedGeneratedColumnNestsJsonAsTheSourceDoes(String script) throws Exception {
+        followScript("USE shop; " + script + "; INSERT INTO sale (details) VALUES ('{}')");
+
+        assertEqualRows("SELECT list FROM shop.sale");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
+    void loadedGeneratedColumnNestsJsonAsTheSourceDoes() throws Exception {
+        String definition =
+                "CREATE TABLE shop.sale (details LONGTEXT COLLATE utf8mb4_bin CHECK (json_valid(details)), list TEXT AS (JSON_ARRAY(details)))";
+        executeSql(followed.getNode(), definition);
+        followScript("SET sql_log_bin = 0; %s; SET sql_log_bin = 1; INSERT INTO shop.sale (details) VALUES ('{}')"
+                .formatted(definition));
+
+        assertEqualRows("SELECT list FROM shop.sale");
+    }
+
     @Test
     void labelThatRepeatsAColumnOfAWildcardIsFollowed() throws Exception {
         followScript(
@@ -263,7 +280,8 @@ class MariaDbFollowerTest {
             strings = {
                 "ADD computed VARCHAR(9) AS (LPAD(id, 5, 0)) STORED",
                 "ADD ends_on DATE, ADD computed DATE AS (IFNULL(ends_on, '9999-12-31')) STORED",
-                "ADD computed TEXT AS (IF(id > 1, id, 'none')) STORED"
+                "ADD computed TEXT AS (IF(id > 1, id, 'none')) STORED",
+                "ADD computed TEXT AS (ELT(id, REPEAT(id, 2), TO_BASE64(id))) STORED"
             })
     void storedColumnThatMixesTypesIsFollowed(String clause) throws Exception {
         followScript("INSERT INTO shop.seat VALUES (1), (2); ALTER TABLE shop.seat " + clause);
@@ -360,6 +378,8 @@ class MariaDbFollowerTest {
                 "ALTER TABLE shop.seat ADD price INT, ALGORITHM = NOCOPY",
                 "ALTER TABLE shop.seat ADD note TEXT NOT NULL COMPRESSED",
                 "DROP VIEW IF EXISTS shop.seat",
+                "USE shop; RENAME TABLE IF EXISTS missing TO draft; RENAME TABLE IF EXISTS seat TO sale; INSERT INTO sale VALUES (1)",
+                "CREATE TABLE shop.sale (price INT); CREATE OR REPLACE UNIQUE INDEX by_price ON shop.sale (price); CREATE OR REPLACE INDEX by_price USING BTREE ON shop.sale (price) WAIT 60 LOCK = NONE; INSERT INTO shop.sale VALUES (1), (1)",
                 "ALTER TABLE IF EXISTS shop.missing ADD price INT",
                 "ALTER IGNORE TABLE shop.seat NOWAIT ADD UNIQUE (id)",
                 "SET STATEMENT lock_wait_timeout = 60 FOR ALTER TABLE shop.seat ADD details JSON COMPRESSED",
@@ -374,8 +394,7 @@ class MariaDbFollowerTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "RENAME TABLE IF EXISTS shop.seat TO shop.sale",
-                "CREATE OR REPLACE INDEX by_id ON shop.seat (id)",
+                "RENAME TABLE IF EXISTS shop.seat TO shop.sale, shop.missing TO shop.seat",
                 "CREATE OR REPLACE DATABASE shop"
             })
     @ExpectedFailure(issue = "follower_stops_at_mariadb_syntax", message = "the follower's error.*support")

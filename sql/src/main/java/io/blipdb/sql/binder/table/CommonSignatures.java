@@ -96,15 +96,18 @@ final class CommonSignatures {
         addSignatures(signatures, "if", NUMBER + "(" + UNIFORM + ")");
         addSignatures(signatures, "ifnull coalesce", UNIFORM);
         addSignatures(signatures, "and or xor not is negate add subtract multiply divide abs sign", NUMBER + "+");
-        addSignatures(signatures, "floor ceil ceiling cast_as_decimal cast_as_double", NUMBER);
+        addSignatures(signatures, "floor ceil ceiling sqrt cast_as_decimal cast_as_double", NUMBER);
         addSignatures(signatures, "integer_divide modulo mod", EXACT + "+");
         addSignatures(signatures, "round truncate", NUMBER + "k?");
         addSignatures(
-                signatures, "bitwise_and bitwise_or bitwise_xor bitwise_not shift_left shift_right", INTEGER + "+");
+                signatures,
+                "bitwise_and bitwise_or bitwise_xor bitwise_not shift_left shift_right bit_count",
+                INTEGER + "+");
         addSignatures(signatures, "cast_as_bigint", EXACT);
         addSignatures(signatures, "concat concat_ws", PRINTABLE + "+|[bn]+");
         addSignatures(signatures, "cast_as_char char_length character_length reverse", PRINTABLE);
-        addSignatures(signatures, "cast_as_binary length octet_length ascii md5 sha sha1 crc32", PRINTABLE + "|b");
+        addSignatures(
+                signatures, "cast_as_binary length octet_length ascii md5 sha sha1 crc32 to_base64", PRINTABLE + "|b");
         addSignatures(signatures, "sha2", "(" + PRINTABLE + "|b)k");
         addSignatures(signatures, "hex", INTEGER + "|[sSlb]");
         addSignatures(signatures, "unhex collate", TEXT);
@@ -113,12 +116,15 @@ final class CommonSignatures {
         addSignatures(signatures, "left right substr substring mid", "(" + PRINTABLE + "|b)" + INTEGER + "+");
         addSignatures(signatures, "substring_index", PRINTABLE + "l[ik]");
         addSignatures(signatures, "replace", PRINTABLE + "[lk][lkz]");
+        addSignatures(signatures, "repeat", PRINTABLE + "k");
+        addSignatures(signatures, "elt", "[ik]" + PRINTABLE + "+");
         addSignatures(signatures, "lpad rpad", PRINTABLE + "k[lk]");
         addSignatures(
                 signatures,
                 "date time year quarter month day dayofmonth dayofweek dayofyear weekday hour minute second to_days"
-                        + " last_day extract cast_as_date",
+                        + " weekofyear last_day extract cast_as_date",
                 DATE + "+");
+        addSignatures(signatures, "week yearweek", DATE + "k");
         addSignatures(signatures, "date_add", DATE + INTEGER);
         addSignatures(signatures, "datediff timestampdiff", "[tmLn]+");
         addSignatures(signatures, "curdate current_date now current_timestamp", "k?");

@@ -147,8 +147,8 @@ final class ConstraintDrafts {
     /** CREATE TABLE LIKE copies no foreign keys, and gives checks new names. */
     void prepareCopy(String tableName, boolean keepsExplicitNames) {
         foreignKeys.clear();
-        Predicate<CheckConstraint> keepsName =
-                check -> keepsExplicitNames && requireNonNullElse(check.explicitlyNamed(), false);
+        Predicate<CheckConstraint> keepsName = check -> keepsExplicitNames
+                && requireNonNullElse(check.explicitlyNamed(), !check.name().contains(CHECK_INFIX));
         List<String> keptNames =
                 checks.stream().filter(keepsName).map(CheckConstraint::name).toList();
         for (int i = 0, number = 1; i < checks.size(); i++, number++) {
