@@ -562,7 +562,12 @@ final class ExecutionContext implements CommandContext {
     @Override
     public void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action) {
         boolean hasSharedLocks = getTransactionManager().hasReachedVersion3();
-        getTableLocks().runWithLock(new TableUse(table, exclusive || !hasSharedLocks), action);
+        getTableLocks()
+                .runWithLock(
+                        new TableUse(table, exclusive || !hasSharedLocks),
+                        getTableLockTimeout(),
+                        this::sleepInterruptibly,
+                        action);
     }
 
     @Override
@@ -577,10 +582,13 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName) {
-        Duration timeout = Duration.ofSeconds(state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
-        if (!getTableLocks().lockNewName(oldName, newName, timeout, this::sleepInterruptibly)) {
+        if (!getTableLocks().lockNewName(oldName, newName, getTableLockTimeout(), this::sleepInterruptibly)) {
             throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
         }
+    }
+
+    private Duration getTableLockTimeout() {
+        return Duration.ofSeconds(state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
     }
 
     @Override

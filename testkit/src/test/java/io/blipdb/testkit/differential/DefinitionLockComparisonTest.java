@@ -43,6 +43,24 @@ class DefinitionLockComparisonTest {
         compareAfterLockedStatement(rename, "CREATE TABLE staged (id INT)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SHARED", "EXCLUSIVE"})
+    void alterTableWithALockWaitsForAnOpenWriter(String lockMode) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            var holder = connector.openSession();
+            String alteration = "ALTER TABLE seat ADD INDEX by_price (price), LOCK = " + lockMode;
+            session.executeScript("CREATE TABLE seat (id INT PRIMARY KEY) SELECT 1 AS id, 5 AS price");
+            holder.executeScript("BEGIN; UPDATE seat SET price = 6 WHERE id = 1");
+            return String.join(
+                    ", ",
+                    session.executeScript("SET lock_wait_timeout = 1; " + alteration),
+                    holder.executeScript("COMMIT"),
+                    session.executeScript("SET lock_wait_timeout = DEFAULT; " + alteration),
+                    session.executeScript("SELECT id FROM seat WHERE price = 6"));
+        });
+    }
+
     @Test
     void failedLockTablesReleasesTheEarlierLocks() throws Exception {
         compareAfterLockedStatement("LOCK TABLES missing READ", "SELECT * FROM draft");

@@ -4,7 +4,6 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
@@ -194,21 +193,24 @@ public final class TableLocks {
     /**
      * Runs {@code action} under a lock on a table whose pending change this session has started. That change keeps other
      * sessions from locking the table, so two statements cannot wait for each other's shared lock. If it has ended on
-     * another node, {@code action} runs without the lock.
+     * another node, {@code action} runs without the lock. Throws error 1205 if row locks outlast {@code timeout}.
      */
-    public void runWithLock(TableUse use, Runnable action) {
+    public void runWithLock(TableUse use, Duration timeout, Consumer<Duration> sleeper, Runnable action) {
         SessionLocks owner = ownerFactory.get();
         List<String> rowNames = List.of(getRowName(use));
-        BooleanSupplier attempt =
-                () -> service.tryAcquireLocks(rowNames, owner, rowWriter -> commitLockOfChange(use, rowWriter));
+        BooleanSupplier attempt = () ->
+                service.tryAcquireLocks(rowNames, owner, rowWriter -> commitLockOfChangeAfterRowLocks(use, rowWriter));
+        Stopwatch stopwatch = Stopwatch.createStarted();
         try {
             while (!rows.holdsLock(getRowName(new TableUse(use.table(), true)))
-                    && !owner.acquireLocks(
-                            rowNames, attempt, () -> true, Duration.ZERO, Uninterruptibles::sleepUninterruptibly)
+                    && !owner.acquireLocks(rowNames, attempt, () -> true, Duration.ZERO, sleeper)
                     && catalogs.manager()
                             .executeBlocking(transaction ->
                                     isChanging(use, catalogs.cache().getCatalog(transaction)))) {
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
+                if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+                }
+                sleeper.accept(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
             }
             action.run();
         } finally {
@@ -250,6 +252,12 @@ public final class TableLocks {
             rowWriter.accept(editor.getTransaction());
             return true;
         });
+    }
+
+    private boolean commitLockOfChangeAfterRowLocks(TableUse use, Consumer<Transaction> rowWriter) {
+        Catalog catalog = catalogs.cache().getLocalCatalog();
+        return isChanging(use, catalog)
+                && runAfterRowLocks(List.of(use), catalog, () -> commitLockOfChange(use, rowWriter));
     }
 
     private boolean commitLockOfChange(TableUse use, Consumer<Transaction> rowWriter) {
@@ -324,14 +332,16 @@ public final class TableLocks {
                 "The snapshot cannot move past the lock of table " + lock.lockName());
     }
 
-    /** A transaction that has locked a row may have acted on it outside the database, so it has to finish first. */
     private boolean commitLocksAfterRowLocks(
             Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
         Catalog catalog = catalogs.cache().getLocalCatalog();
         List<TableUse> uses = useSelector.apply(catalog);
-        if (!areAvailable(uses, catalog)) {
-            return false;
-        }
+        return areAvailable(uses, catalog)
+                && runAfterRowLocks(uses, catalog, () -> commitLocks(useSelector, rowWriter));
+    }
+
+    /** A transaction that has locked a row may have acted on it outside the database, so it has to finish first. */
+    private boolean runAfterRowLocks(List<TableUse> uses, Catalog catalog, BooleanSupplier committer) {
         try (Transaction guard = catalogs.manager().begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
             guard.setLockWaitTimeout(ROW_LOCK_TIMEOUT);
             BlockingTransactions.executeStatement(guard, _ -> {
@@ -343,7 +353,7 @@ public final class TableLocks {
                 }
                 return true;
             });
-            return commitLocks(useSelector, rowWriter);
+            return committer.getAsBoolean();
         } catch (TransactionException failure) {
             return switch (failure.getReason()) {
                 case LOCK_WAIT_TIMEOUT, DEADLOCK, LOCK_LOST, CONFLICT -> false;
