@@ -6,7 +6,7 @@
 
 **Cause.** `HintStore` opened its file for each write, four times a second, and a failed write of the log stops the node.
 
-**Fix.** The file stays open. A new log segment or a flush of the store still needs a free descriptor, as before.
+**Fix.** The file stays open. A new log segment or a flush of the store takes one of the [reserved descriptors](bug-clients-exhaust-file-descriptors.md).
 
 **Test.** `SegmentedLogTest.writingAHintOpensNoFile` failed before.
 

@@ -57,8 +57,11 @@ final class LoopConnections {
     }
 
     /** Greets a new connection in its turn, or refuses it if the node has too many. */
-    void admitConnection(Connection connection) {
-        if (tryAddConnection(connection)) {
+    void admitConnection(Connection connection, boolean exceedsSocketLimit) {
+        if (exceedsSocketLimit) {
+            addConnection(connection);
+            connection.refuseLogin(new SqlException(ErrorCode.CON_COUNT_ERROR));
+        } else if (tryAddConnection(connection)) {
             startLogin(connection);
         }
     }

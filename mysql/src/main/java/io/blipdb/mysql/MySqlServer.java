@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -28,6 +29,7 @@ public final class MySqlServer implements AutoCloseable {
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Map<EventExecutor, LoopConnections> connectionsByEventLoop = new HashMap<>();
+    private final SocketLimit socketLimit = new SocketLimit();
     private final ServerResources resources;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
@@ -40,7 +42,7 @@ public final class MySqlServer implements AutoCloseable {
         eventLoops.forEach(
                 eventLoop -> connectionsByEventLoop.put(eventLoop, new LoopConnections(eventLoop, resources)));
         try {
-            listener = SqlSockets.startListener(eventLoops, options.address(), this::acceptConnection);
+            listener = SqlSockets.startListener(new ServerBootstrap().group(eventLoops).handler(socketLimit), options.address(), this::acceptConnection);
         } catch (IOException failure) {
             stopThreads();
             throw failure;
@@ -123,7 +125,7 @@ public final class MySqlServer implements AutoCloseable {
         SocketTransport transport = new SocketTransport(channel, connections);
         channels.add(channel);
         channel.pipeline().addLast(transport);
-        connections.admitConnection(transport.getConnection());
+        connections.admitConnection(transport.getConnection(), channels.size() > socketLimit.getMaxAdmittedCount());
     }
 
     private void stopThreads() {

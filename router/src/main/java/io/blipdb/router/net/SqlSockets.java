@@ -43,8 +43,13 @@ public final class SqlSockets {
     /** Listens on {@code address}, and passes each new socket to {@code acceptor} on the socket's event loop. */
     public static Channel startListener(
             EventLoopGroup eventLoops, InetSocketAddress address, Consumer<SocketChannel> acceptor) throws IOException {
-        ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
+        return startListener(new ServerBootstrap().group(eventLoops), address, acceptor);
+    }
+
+    /** {@code bootstrap} supplies the event loops, and optionally a handler for the listening socket. */
+    public static Channel startListener(
+            ServerBootstrap bootstrap, InetSocketAddress address, Consumer<SocketChannel> acceptor) throws IOException {
+        ChannelFuture binding = bootstrap
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
