@@ -9,4 +9,10 @@ older, nullable one updates the new key's row. MySQL 8.4 updates the older key's
 restart of the server, and also after an instant `ADD COLUMN`. Storing the order of creation would agree with MySQL only until then, and would
 make two tables with equal definitions behave differently.
 
+MySQL's choice also changes without any statement on the table. With `table_definition_cache = 400`, 600 other tables were created and `FLUSH TABLES` was run.
+A minute later, the test's upsert updated BlipDB's row. `FLUSH TABLES` alone, `ANALYZE TABLE` and another `ADD KEY` did not change the choice; `OPTIMIZE TABLE` did.
+The row therefore depends on InnoDB's dictionary cache, and no rule over the table's history can always equal it.
+
+Cost: none, since nothing changed.
+
 **Test:** `DifferentialTest.upsertTriesAnAddedUniqueKeyLast`, an expected failure.

@@ -244,7 +244,7 @@ class DifferentialTest {
                 "INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL)",
                 "CREATE TABLE tag (id INT, FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE)",
                 "INSERT INTO tag SELECT id FROM t",
-                "DELETE FROM t WHERE id IN (SELECT id FROM tag) ORDER BY id LIMIT 2");
+                "DELETE FROM t WHERE id IN (SELECT id + 1 FROM tag) OR id = 1 ORDER BY id LIMIT 2");
     }
 
     private void compareScript(String databaseName, String... statements) throws IOException {

@@ -149,6 +149,25 @@ class WriteDifferentialTest {
                 SELECT id FROM post ORDER BY id""".formatted(selection));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "id IN (SELECT t_id FROM tag)",
+        "id NOT IN (SELECT t_id FROM tag WHERE id = 4)",
+        "EXISTS (SELECT * FROM tag g WHERE t.id = g.t_id AND g.id <> 4)",
+        "id = 1 OR NOT EXISTS (SELECT * FROM tag WHERE t_id = t.id AND id = 4)",
+        "id < 3 OR NOT EXISTS (SELECT * FROM tag WHERE tag.id = t.id)",
+        "id IN (SELECT t_id FROM tag WHERE t_id < 2 + (SELECT MIN(t_id) FROM tag))"
+    })
+    void deletionWithASubqueryOnChildRowsRefillsItsLimit(String condition) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE t (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE);
+                INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL);
+                CREATE TABLE tag (id INT PRIMARY KEY, t_id INT, FOREIGN KEY (t_id) REFERENCES t (id) ON DELETE CASCADE);
+                INSERT INTO tag SELECT id + 1, id FROM t;
+                DELETE FROM t WHERE %s ORDER BY id LIMIT 2;
+                SELECT id FROM t ORDER BY id""".formatted(condition));
+    }
+
     @Test
     void deletionWithASubqueryOnAnotherTableRefillsItsLimit() throws Exception {
         servers.assertSameResult(VENUES + """

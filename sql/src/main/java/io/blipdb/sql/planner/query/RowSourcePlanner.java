@@ -245,8 +245,12 @@ public final class RowSourcePlanner {
         return selectList.getOutputs();
     }
 
-    /** Returns whether the subqueries of the planned statement give the same results again after writes of {@code isChanged} tables. */
-    public boolean areSubqueriesRepeatable(Predicate<Table> isChanged) {
+    /**
+     * Returns whether the subqueries of the planned statement give the same results again after writes of {@code isChanged} tables.
+     *
+     * @param repeatableReads the table of each subquery that is known to do so
+     */
+    public boolean areSubqueriesRepeatable(Predicate<Table> isChanged, List<Table> repeatableReads) {
         return state.getBlockCount() == 1
                 || (!hasVolatileCondition
                         && state.getStoredRelations().stream()
@@ -254,7 +258,7 @@ public final class RowSourcePlanner {
                                         .noneMatch(
                                                 target -> target.getRelation().equals(relation)))
                                 .map(StoredRelation::getTable)
-                                .noneMatch(isChanged));
+                                .filter(isChanged).count() == repeatableReads.stream().filter(isChanged).count());
     }
 
     /** Returns whether the statement assigns a user variable between its rows. */

@@ -45,19 +45,20 @@ final class DeletePlanner {
                 TargetTables.isJoin(delete.tables()),
                 delete.limit() != null
                         && refillsLimit(
-                                delete, sources.getFirst(), targets.getFirst().writer(), planner),
+                                delete, sources.getFirst(), targets.getFirst().writer(), planner, context),
                 delete.ignore(),
                 returning);
     }
 
     /** Returns whether a second search of {@code source} is certain to find the rows that MySQL deletes next. */
     private static boolean refillsLimit(
-            Delete delete, SourceTable source, TableWriter writer, RowSourcePlanner planner) {
+            Delete delete, SourceTable source, TableWriter writer, RowSourcePlanner planner, PlanningContext context) {
         Table table = writer.getTable();
         List<Integer> readPositions = ((StoredRelation) source.getRelation())
                 .listReadColumnNames().stream().map(table::findColumnPosition).toList();
         return writer.cascadesToItself()
-                && planner.areSubqueriesRepeatable(writer::mayChangeTable)
+                && planner.areSubqueriesRepeatable(writer::mayChangeTable, delete.with() == null && source.getView() == null
+ ? new ChildRowSubqueries(writer, context).streamChildTables(delete.where()).toList() : List.of())
                 && readPositions.stream().noneMatch(position -> mayBeUpdatedByCascade(table, position))
                 && (delete.orderBy().isEmpty()
                         || (source.getView() == null && isOrderedWithoutSort(delete, table, readPositions)));
