@@ -1,4 +1,4 @@
-# A flush of long keys stops a node on a full volume (open)
+# A flush of long keys stops a node on a full volume
 
 **Found by** an independent test of [the fix for deletions on a full disk](bug-delete-on-full-disk-stops-cluster.md).
 
@@ -8,9 +8,22 @@
 - One node on 500 MiB that another program had filled. It started, and exited during the first `DELETE`. Before that fix it exited during the fourth.
   Without the index, all rows were deleted.
 
-**Cause.** Each flush writes a recovery point, which holds the conflict window of up to 32 MiB, whether it fits or not. It waits for a running compaction,
-but not for a suspended one. A member that catches up flushes several times in a row. Below 1 GiB, the ballast can be smaller than one recovery point.
+**Causes.** Each showed once the previous one was gone.
 
-**Open.** No fix was tried. A flush could write only the part of the window that is new.
+1. Each flush wrote the whole recovery point, with the conflict window of up to 32 MiB, whether it fitted or not. A member that catches up flushes several times in a row.
+2. Below 1 GiB, the ballast was smaller than one recovery point, so no compaction fitted after its deletion.
+3. RocksDB started a compaction while it opened the store, before the first measurement, and that got `ENOSPC`.
 
-**Test.** `ExhaustedVolumeTest.longKeysAreDeletedAfterAStartOnAnExhaustedVolume`. The case of a pause depends on timing, and has no test.
+**Fix.**
+
+1. From cluster version 4, `RecoveryRecord` splits the state into content-defined chunks, and writes only those that the previous record lacks. Slots are reused, so no tombstones accumulate.
+2. The ballast grows by three recovery points, up to 128 MiB and half of the headroom.
+3. The store opens with compactions disabled. `SpaceGovernor` enables them after it has decided whether to suspend them.
+
+**Tests.** `ExhaustedVolumeTest`, `RecoveryRecordTest` and `BallastFileTest`. The case of a pause depends on timing, and has no test.
+
+**Cost.** The record has format version 2, which release 0.2.0 refuses. Each flush computes the SHA-256 of the state; speed was not measured.
+With keys of 1,000 bytes, the ballast of a 512 MiB volume took 101 MiB instead of 16. From 4 GiB it is unchanged.
+
+**Open.** If the headroom never let the ballast grow, the node stays up, but `DELETE` got 1114 after 1,000 rows: the compaction must copy the window, which
+does not fit. That is `small_ballast_limits_deletions`. Before cluster version 4, each flush still writes the whole window.

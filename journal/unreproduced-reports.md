@@ -53,8 +53,6 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A re-executed `SUM(IF(c, ?, datetime)) OVER ()` differed from MySQL.
 - `BlipTest` with nine nodes had a commit gap of 7 s on b81690cb, at a load average of about 150 on 32 cores. The nodes' logs show stalls of 10 s beyond the injected blip, so CPU starvation is the likely cause.
 - A new routed session was twice in no node's process list just after its login. It may have moved between the queries. In 424 logins during short pauses of the nodes, `KILL QUERY` found every session, and the lists all 212 that were checked.
-- `DiskFailureTest` once waited in vain for a node to free its ballast, on overloaded cores. The node may have exited within the second before its next measurement; its log was not kept.
-- A node whose store reads got EIO kept `/ready` at 200, while its queries got 1105.
 - In a history with DDL, one lock holder got 1213 for a schema conflict that the record does not explain. One routed batch got 1047 during a member's replacement.
 - 224 large open transactions coincided with thousands of moves, on overloaded cores.
 - At a load average of 130 to 175, `NodeCrashTest` left requests unfinished, `BlipTest` with nine nodes lost connections, and the write stop of `GaleraMigrationTest` took 10.7 s instead of under 10. The queues of `BlipTest` were full before its faults.
@@ -71,4 +69,3 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
 - Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.
 - `SHOW CREATE TABLE` in an old snapshot shows the old definition under a newer grant.
-- A new log segment or a flush needs a free file descriptor, which client connections can use up.

@@ -42,7 +42,10 @@ public final class MySqlServer implements AutoCloseable {
         eventLoops.forEach(
                 eventLoop -> connectionsByEventLoop.put(eventLoop, new LoopConnections(eventLoop, resources)));
         try {
-            listener = SqlSockets.startListener(new ServerBootstrap().group(eventLoops).handler(socketLimit), options.address(), this::acceptConnection);
+            listener = SqlSockets.startListener(
+                    new ServerBootstrap().group(eventLoops).handler(socketLimit),
+                    options.address(),
+                    this::acceptConnection);
         } catch (IOException failure) {
             stopThreads();
             throw failure;

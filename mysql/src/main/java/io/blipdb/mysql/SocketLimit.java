@@ -42,7 +42,8 @@ final class SocketLimit extends ChannelInboundHandlerAdapter {
         // A socket notifies listeners on its event loop, which the next handler assigns.
         context.fireChannelRead(socket);
         ((Channel) socket).closeFuture().addListener(_ -> {
-            if (socketCount.getAndDecrement() == maxSocketCount && context.channel().isOpen()) {
+            if (socketCount.getAndDecrement() == maxSocketCount
+                    && context.channel().isOpen()) {
                 context.executor().execute(() -> updateAutoRead(context.channel()));
             }
         });

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 
@@ -17,6 +18,11 @@ public final class LinuxFiles {
     private static final int O_WRONLY = 1;
     private static final int POSIX_FADV_DONTNEED = 4;
 
+    // The layout of struct statvfs on 64-bit Linux, in 8-byte words.
+    private static final int STATVFS_WORD_COUNT = 14;
+    private static final int F_FILES_INDEX = 5;
+    private static final int F_FAVAIL_INDEX = 7;
+
     /** Linked on first use, since other systems lack some of them. */
     private static final class Functions {
         static final NativeFunction OPEN = new NativeFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
@@ -24,6 +30,7 @@ public final class LinuxFiles {
                 new NativeFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final NativeFunction ALLOCATE =
                 new NativeFunction("posix_fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+        static final NativeFunction STATVFS = new NativeFunction("statvfs", JAVA_INT, ADDRESS, ADDRESS);
         static final NativeFunction CLOSE = new NativeFunction("close", JAVA_INT, JAVA_INT);
     }
 
@@ -40,6 +47,20 @@ public final class LinuxFiles {
     static void allocateBlocks(Path file, long sizeBytes) throws IOException {
         if (isSupported(file)) {
             callWithDescriptor(Functions.ALLOCATE, file, O_WRONLY, 0L, sizeBytes);
+        }
+    }
+
+    /** Returns the free inodes of the volume of {@code file}, or {@code Long.MAX_VALUE} if it reports no limit. */
+    public static long countFreeInodes(Path file) throws IOException {
+        if (!isSupported(file)) {
+            return Long.MAX_VALUE;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment statistics = arena.allocate(JAVA_LONG, STATVFS_WORD_COUNT);
+            boolean hasLimit = Functions.STATVFS.call(arena.allocateFrom(file.toString()), statistics) == 0
+                    && statistics.getAtIndex(JAVA_LONG, F_FILES_INDEX) > 0;
+            long freeCount = statistics.getAtIndex(JAVA_LONG, F_FAVAIL_INDEX);
+            return hasLimit && freeCount >= 0 ? freeCount : Long.MAX_VALUE;
         }
     }
 

@@ -62,7 +62,7 @@ public record PersistentState(
             if (clusterVersion >= VersionRange.VERSION_3) {
                 writer.writeArray(lockTable).writeArray(captureState.get());
             }
-            return new RecoveryPoint(position.seqno(), writer.toByteArray());
+            return new RecoveryPoint(position.seqno(), writer.toByteArray(), clusterVersion >= VersionRange.VERSION_4);
         };
     }
 }

@@ -39,18 +39,19 @@ final class Database {
 
     private final Path directory;
     private final RocksDB rocks;
+    private final RecoveryRecord recoveryRecord = new RecoveryRecord();
     private final ReferenceCount referenceCount = new ReferenceCount();
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
     private long durableSeqno;
     private volatile boolean obsolete;
 
     /** Reported to the writer, so that the node stops whichever reader found it. */
-    private volatile @Nullable StorageException corruption;
+    private volatile @Nullable StorageException fatalFailure;
 
-    private Database(Path directory, RocksDB rocks, long durableSeqno) {
+    private Database(Path directory, RocksDB rocks) throws RocksDBException {
         this.directory = directory;
         this.rocks = rocks;
-        this.durableSeqno = durableSeqno;
+        this.durableSeqno = recoveryRecord.load(rocks).seqno();
     }
 
     static void createEmpty(Path directory) {
@@ -68,7 +69,7 @@ final class Database {
         try {
             RocksDB rocks = RocksDB.open(options, directory.toString());
             try {
-                return new Database(directory, rocks, RecoveryRecord.read(rocks).seqno());
+                return new Database(directory, rocks);
             } catch (RocksDBException | RuntimeException failure) {
                 rocks.close();
                 throw failure;
@@ -88,6 +89,11 @@ final class Database {
                 new String(Directories.executeUnchecked(() -> Files.readAllBytes(current)), UTF_8).strip();
         return Directories.listEntries(directory).stream()
                 .anyMatch(file -> file.getFileName().toString().equals(manifestName));
+    }
+
+    /** Only the store's writer may use it. */
+    RecoveryRecord getRecoveryRecord() {
+        return recoveryRecord;
     }
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */
@@ -153,7 +159,7 @@ final class Database {
 
     /** Each flush seals one memtable, and RocksDB commits sealed memtables to its manifest in order. */
     synchronized long pollDurableSeqno() {
-        StorageException found = corruption;
+        StorageException found = fatalFailure;
         if (found != null) {
             throw found;
         }
@@ -185,6 +191,14 @@ final class Database {
         }
     }
 
+    /** An I/O error of a read is fatal. That of another operation may concern only its target, such as a backup. */
+    RuntimeException translateReadFailure(RocksDBException failure) {
+        if (hasCode(failure, Status.Code.IOError)) {
+            fatalFailure = describeFailure(directory, failure);
+        }
+        return translateFailure(failure);
+    }
+
     RuntimeException translateFailure(RocksDBException failure) {
         if (hasCode(failure, Status.Code.Incomplete)) {
             return new CacheMissException();
@@ -196,7 +210,7 @@ final class Database {
             } catch (IOException markerFailure) {
                 LOGGER.error("Cannot mark the store in {} as corrupt", directory, markerFailure);
             }
-            corruption = translated;
+            fatalFailure = translated;
         }
         return translated;
     }

@@ -141,7 +141,7 @@ final class RocksCursor implements StoreCursor {
         try {
             iterator.status();
         } catch (RocksDBException failure) {
-            throw database.translateFailure(failure);
+            throw database.translateReadFailure(failure);
         }
     }
 

@@ -90,6 +90,8 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
                     .setArenaBlockSize(MIB)
                     .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
+                    // SpaceGovernor enables them once it has measured the free space.
+                    .setDisableAutoCompactions(true)
                     .setAvoidFlushDuringShutdown(true)
                     .setMaxBgErrorResumeCount(0)
                     // A single writer continues from its last position, so sorted keys need no search.

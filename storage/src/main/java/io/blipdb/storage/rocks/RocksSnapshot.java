@@ -39,7 +39,7 @@ final class RocksSnapshot implements StoreSnapshot {
                     ? CacheOnlyReader.getThreadReader().readValue(rocks, cacheOnlyOptions, key)
                     : rocks.get(blockingOptions, key);
         } catch (RocksDBException failure) {
-            throw database.translateFailure(failure);
+            throw database.translateReadFailure(failure);
         }
     }
 

@@ -176,7 +176,7 @@ public final class RocksStore implements Store {
     public void flush(RecoveryPoint recoveryPoint) {
         prepareFlush(recoveryPoint);
         long sequence = database.execute(RocksDB::getLatestSequenceNumber);
-        writeBatches(RecoveryRecord.encode(recoveryPoint));
+        writeBatches(database.getRecoveryRecord().encode(recoveryPoint));
         database.execute(rocks -> {
             rateLimit.recordFlush(rocks, unflushedBytes);
             spaceGovernor.getReclaimer().recordFlush(rocks, sequence);
@@ -213,7 +213,7 @@ public final class RocksStore implements Store {
                     spaceGovernor.getReclaimer().countMutations(batch);
                     writer.addMutations(batch);
                 }
-                writer.addMutations(RecoveryRecord.encode(recoveryPoint));
+                writer.addMutations(database.getRecoveryRecord().encode(recoveryPoint));
                 writer.finishFile(pacer);
                 rateLimit.recordFlush(rocks, writer.getWrittenBytes());
                 return file;

@@ -1,6 +1,9 @@
 package io.blipdb.storage.rocks;
 
+import com.google.common.math.LongMath;
+import io.blipdb.storage.Directories;
 import io.blipdb.storage.DiskSpace;
+import io.blipdb.storage.LinuxFiles;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -38,6 +41,7 @@ final class SpaceGovernor implements AutoCloseable {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("store-space").factory());
     private final SpaceReclaimer reclaimer = new SpaceReclaimer();
+    private final Level0Compactor level0Compactor = new Level0Compactor();
     private final File directory;
     private final RocksSettings settings;
     private final Supplier<Database> databases;
@@ -45,6 +49,7 @@ final class SpaceGovernor implements AutoCloseable {
     private volatile DiskSpace space = DiskSpace.UNLIMITED;
     private volatile boolean isBacklogTooLarge;
     private volatile long recoveryPointBytes;
+    private boolean isShortOfInodes;
 
     /** The least size of the store since the volume became full and reclaiming began. */
     private long baselineStoreBytes = Long.MAX_VALUE;
@@ -116,6 +121,7 @@ final class SpaceGovernor implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
+        level0Compactor.close();
     }
 
     private void runPeriodicCheck() {
@@ -136,8 +142,8 @@ final class SpaceGovernor implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality")
     private long checkSpace(Database database, RocksDB rocks) throws RocksDBException {
         LevelSizes sizes = LevelSizes.measure(rocks);
-        long usableBytes = directory.getUsableSpace();
         long volumeBytes = directory.getTotalSpace();
+        long usableBytes = measureUsableBytes(volumeBytes);
         long compactionBytes = Math.min(
                 sizes.liveBytes(),
                 sizes.level0Bytes()
@@ -159,13 +165,29 @@ final class SpaceGovernor implements AutoCloseable {
         isBacklogTooLarge = sizes.level0Bytes() > settings.getBaseLevelBytes(volumeBytes)
                 && space.getHeadroomBytes() < compactionBytes;
         listener.accept(space);
-        checkSnapshots(rocks);
         limitCompaction(database, rocks, usableBytes);
+        checkSnapshots(rocks);
         if (suspendedDatabase != database) {
             limitConcurrency(database, rocks);
             reclaimer.adjustCompaction(rocks, space);
+            if (reclaimer.hasDisabledCompactions(rocks)) {
+                level0Compactor.startCompactionIfDue(database, space);
+            }
         }
         return usableBytes;
+    }
+
+    /** Free blocks are usable only as far as there are inodes for the table files that would fill them. */
+    private long measureUsableBytes(long volumeBytes) {
+        long blockBytes = directory.getUsableSpace();
+        long inodeCount = Directories.executeUnchecked(() -> LinuxFiles.countFreeInodes(directory.toPath()));
+        long inodeBytes = LongMath.saturatedMultiply(inodeCount, RocksSettings.getTableFileBytes(volumeBytes));
+        boolean wasShortOfInodes = isShortOfInodes;
+        isShortOfInodes = space.isLow() && (wasShortOfInodes || inodeBytes < blockBytes);
+        if (isShortOfInodes && !wasShortOfInodes) {
+            LOGGER.warn("The volume of {} has only {} free inodes, which limits its free space", directory, inodeCount);
+        }
+        return Math.min(blockBytes, inodeBytes);
     }
 
     private static long measureFlushingBytes(RocksDB rocks) throws RocksDBException {

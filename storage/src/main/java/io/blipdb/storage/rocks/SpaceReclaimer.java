@@ -45,8 +45,10 @@ final class SpaceReclaimer {
 
     private final Queue<Deletion> retainedDeletions = new ArrayDeque<>();
 
-    /** The generation in which automatic compactions are disabled. */
-    private @Nullable RocksDB disabledDatabase;
+    /** The generation that {@link #areCompactionsDisabled} describes. Each one opens with them disabled. */
+    private @Nullable RocksDB configuredDatabase;
+
+    private boolean areCompactionsDisabled;
 
     /** Initially true, because an earlier process may have left deletions. */
     private boolean hasPendingDeletions = true;
@@ -146,13 +148,19 @@ final class SpaceReclaimer {
                 retainedDeletions.stream().mapToLong(Deletion::rangeBytes).sum();
         boolean mustDisable = retainedDeletions.stream().anyMatch(Deletion::hasRange)
                 && (space.isFull() || copiedBytes > space.freeBytes() - space.getMarginBytes() / 2);
-        if (mustDisable != (rocks == disabledDatabase)) {
+        if (rocks != configuredDatabase || mustDisable != areCompactionsDisabled) {
             rocks.setOptions(MutableColumnFamilyOptions.builder()
                     .setDisableAutoCompactions(mustDisable)
                     .build());
-            disabledDatabase = mustDisable ? rocks : null;
+            configuredDatabase = rocks;
+            areCompactionsDisabled = mustDisable;
         }
         return hasReleased;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    synchronized boolean hasDisabledCompactions(RocksDB rocks) {
+        return rocks == configuredDatabase && areCompactionsDisabled;
     }
 
     synchronized boolean hasUnreclaimedData() {

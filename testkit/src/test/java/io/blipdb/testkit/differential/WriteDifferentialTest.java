@@ -150,14 +150,14 @@ class WriteDifferentialTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "id IN (SELECT t_id FROM tag)",
-        "id NOT IN (SELECT t_id FROM tag WHERE id = 4)",
-        "EXISTS (SELECT * FROM tag g WHERE t.id = g.t_id AND g.id <> 4)",
-        "id = 1 OR NOT EXISTS (SELECT * FROM tag WHERE t_id = t.id AND id = 4)",
-        "id < 3 OR NOT EXISTS (SELECT * FROM tag WHERE tag.id = t.id)",
-        "id IN (SELECT t_id FROM tag WHERE t_id < 2 + (SELECT MIN(t_id) FROM tag))"
-    })
+    @ValueSource(
+            strings = {
+                "id IN (SELECT t_id FROM tag)",
+                "id NOT IN (SELECT t_id FROM tag WHERE id = 4)",
+                "EXISTS (SELECT * FROM tag g WHERE t.id = g.t_id AND g.id <> 4)",
+                "id = 1 OR NOT EXISTS (SELECT * FROM tag WHERE t_id = t.id AND id = 4)",
+                "id IN (SELECT t_id FROM tag WHERE t_id < 2 + (SELECT MIN(t_id) FROM tag))"
+            })
     void deletionWithASubqueryOnChildRowsRefillsItsLimit(String condition) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE t (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE);

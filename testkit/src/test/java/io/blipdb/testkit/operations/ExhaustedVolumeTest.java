@@ -15,6 +15,7 @@ import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -22,10 +23,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs in which a node exits with ENOSPC instead of refusing writes. */
+/** A node must not exit with ENOSPC after other files have taken the blocks or inodes of its volume. */
 class ExhaustedVolumeTest {
     private static final long VOLUME_BYTES = 512L << 20;
     private static final int FREE_INODE_COUNT = 8;
+    private static final int BATCH_COUNT = 64;
     private static final String NO_SPACE = "No space left on device";
 
     private final Closer closer = Closer.create();
@@ -57,23 +59,14 @@ class ExhaustedVolumeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "flush_of_long_keys_stops_full_node", message = NO_SPACE)
     void longKeysAreDeletedAfterAStartOnAnExhaustedVolume() throws Exception {
-        executeSql(node, "CREATE TABLE shop.token (code VARBINARY(1000) PRIMARY KEY)");
-        String insert = "INSERT INTO shop.token SELECT RANDOM_BYTES(1000) FROM shop.customer";
-        // 32 MB of keys fill the conflict window. A compaction backlog can cause a temporary error 1114.
-        int batchCount = 64;
-        for (int batch = 0; batch < batchCount; batch++) {
-            Operator.waitUntil("a batch fits", () -> catchThrowable(() -> executeSql(node, insert)) == null);
-        }
+        insertLongKeys();
         cluster.stop();
-        assertThatThrownBy(
-                        () -> SystemCommands.runCommand("fallocate", "--length", "1G", dataDirectory.resolve("filler")))
-                .hasMessageContaining("No space");
+        fillVolume();
 
         Throwable failure = catchThrowable(() -> {
             cluster.start();
-            for (int batch = 0; batch < batchCount; batch++) {
+            for (int batch = 0; batch < BATCH_COUNT; batch++) {
                 executeSql(node, "DELETE FROM shop.token LIMIT 500");
             }
         });
@@ -83,7 +76,30 @@ class ExhaustedVolumeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "inode_exhaustion_stops_node", message = NO_SPACE)
+    void nodeFlushesWithLessFreeSpaceThanItsConflictWindowTakes() throws Exception {
+        restartWithMinimalBallast();
+
+        executeSql(node, "DELETE FROM shop.token LIMIT 500");
+
+        assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.token")).containsExactly("31500");
+        stopNodeAndCheckLog();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "small_ballast_limits_deletions", message = "The table is full")
+    void longKeysAreDeletedWithAMinimalBallast() throws Exception {
+        restartWithMinimalBallast();
+
+        try (Connection connection = Operator.openConnection(node)) {
+            executeSql(connection, "SET innodb_lock_wait_timeout = 10");
+            for (int batch = 0; batch < BATCH_COUNT; batch++) {
+                assertThat(catchThrowable(() -> executeSql(connection, "DELETE FROM shop.token LIMIT 500")))
+                        .isNull();
+            }
+        }
+    }
+
+    @Test
     void insertsAreRefusedBeforeTheLastInodeIsUsed() throws Exception {
         executeSql(node, "CREATE TABLE shop.poster (id INT AUTO_INCREMENT PRIMARY KEY, image BLOB)");
         int inodeCount =
@@ -102,10 +118,34 @@ class ExhaustedVolumeTest {
         assertThat(failure).hasMessageContaining("The table is full");
     }
 
+    /** The ballast stays that small if the headroom does not let it grow. */
+    private void restartWithMinimalBallast() throws Exception {
+        insertLongKeys();
+        cluster.stop();
+        SystemCommands.runCommand("truncate", "--size", VOLUME_BYTES / 32, dataDirectory.resolve("ballast"));
+        fillVolume();
+        cluster.start();
+    }
+
+    private void insertLongKeys() throws Exception {
+        executeSql(node, "CREATE TABLE shop.token (code VARBINARY(1000) PRIMARY KEY)");
+        String insert = "INSERT INTO shop.token SELECT RANDOM_BYTES(1000) FROM shop.customer";
+        // 32 MB of keys fill the conflict window. A compaction backlog can cause a temporary error 1114.
+        for (int batch = 0; batch < BATCH_COUNT; batch++) {
+            Operator.waitUntil("a batch fits", () -> catchThrowable(() -> executeSql(node, insert)) == null);
+        }
+    }
+
+    private void fillVolume() {
+        assertThatThrownBy(
+                        () -> SystemCommands.runCommand("fallocate", "--length", "1G", dataDirectory.resolve("filler")))
+                .hasMessageContaining("No space");
+    }
+
     private void stopNodeAndCheckLog() throws IOException {
         cluster.stop();
         assertThat(Files.readAllLines(node.getLogFile()))
-                .filteredOn(line -> line.contains(NO_SPACE))
+                .filteredOn(line -> line.contains(NO_SPACE) || line.contains("compaction failed"))
                 .isEmpty();
     }
 }

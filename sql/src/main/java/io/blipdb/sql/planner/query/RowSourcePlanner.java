@@ -254,11 +254,13 @@ public final class RowSourcePlanner {
         return state.getBlockCount() == 1
                 || (!hasVolatileCondition
                         && state.getStoredRelations().stream()
-                                .filter(relation -> targets.stream()
-                                        .noneMatch(
-                                                target -> target.getRelation().equals(relation)))
-                                .map(StoredRelation::getTable)
-                                .filter(isChanged).count() == repeatableReads.stream().filter(isChanged).count());
+                                        .filter(relation -> targets.stream()
+                                                .noneMatch(target ->
+                                                        target.getRelation().equals(relation)))
+                                        .map(StoredRelation::getTable)
+                                        .filter(isChanged)
+                                        .count()
+                                == repeatableReads.stream().filter(isChanged).count());
     }
 
     /** Returns whether the statement assigns a user variable between its rows. */

@@ -85,8 +85,10 @@ record ChildRowSubqueries(TableWriter target, PlanningContext context) {
     private @Nullable String findCascadeColumnName(Table child) {
         QualifiedName targetName = target.getTable().getQualifiedName();
         List<ForeignKey> keys = child.getForeignKeys().stream()
-                .filter(key -> context.getCatalog().findTable(key.parentName()) instanceof Table parent
-                        && target.mayChangeTable(parent))
+                .filter(key -> {
+                    Table parent = context.getCatalog().findTable(key.parentName());
+                    return parent != null && target.mayChangeTable(parent);
+                })
                 .toList();
         if (keys.size() != 1 || child.getQualifiedName().equals(targetName)) {
             return null;

@@ -57,8 +57,13 @@ final class DeletePlanner {
         List<Integer> readPositions = ((StoredRelation) source.getRelation())
                 .listReadColumnNames().stream().map(table::findColumnPosition).toList();
         return writer.cascadesToItself()
-                && planner.areSubqueriesRepeatable(writer::mayChangeTable, delete.with() == null && source.getView() == null
- ? new ChildRowSubqueries(writer, context).streamChildTables(delete.where()).toList() : List.of())
+                && planner.areSubqueriesRepeatable(
+                        writer::mayChangeTable,
+                        delete.with() == null && source.getView() == null
+                                ? new ChildRowSubqueries(writer, context)
+                                        .streamChildTables(delete.where())
+                                        .toList()
+                                : List.of())
                 && readPositions.stream().noneMatch(position -> mayBeUpdatedByCascade(table, position))
                 && (delete.orderBy().isEmpty()
                         || (source.getView() == null && isOrderedWithoutSort(delete, table, readPositions)));

@@ -1,0 +1,16 @@
+# A dropped table under a snapshot stopped updates
+
+**Found by** an independent test of [an earlier fix](bug-dropped-table-compaction-exhausts-volume.md), which introduced it before any release.
+
+**Symptom.** 460 MB were dropped with 317 MiB free. After 16 s of updates to a table of 8 MB, writes got 1114 until an earlier transaction ended.
+
+**Cause.** Automatic compactions are off while a snapshot keeps a dropped table that cannot be copied, so overwritten values accumulated in level 0.
+
+**Fix.** Meanwhile `Level0Compactor` merges the files of level 0 into one, which leaves the lower levels alone.
+A first version waited until level 0 had doubled. The headroom ended before that, and writes stayed refused.
+
+**Test.** `DroppedTableSpaceTest.smallTableIsUpdatedWhileASnapshotKeepsALargeDroppedOne`. It allowed no 1114 in 4 GiB of updates, but any compaction backlog
+can cause a temporary one. It now retries such an update, and writes 512 MiB, about twice the free space, since the throttle admits 8 MiB/s.
+
+**Cost.** With little headroom, level 0 is rewritten after almost every flush. With 125 MiB of headroom and a table of 32 MB, 3 of 800 updates of 1 MB got 1114,
+and the next one succeeded a second later. With rows of 1 MiB none did (one run each).
