@@ -40,6 +40,7 @@ public final class Committer {
     private static final int ACCESS_WEIGHT_BYTES = 512;
 
     private final Group group;
+    private final AppliedState appliedState;
     private final long maxUnstagedWeightBytes;
     private final Validator validator;
     private final Executor workerExecutor;
@@ -57,12 +58,14 @@ public final class Committer {
     /** Members prepare a fragmented writeset in the background if it weighs more than {@code maxUnstagedWeightBytes}. */
     public Committer(
             Group group,
+            AppliedState appliedState,
             Validator validator,
             long maxUnstagedWeightBytes,
             Executor workerExecutor,
             Counters counters,
             Ticker ticker) {
         this.group = group;
+        this.appliedState = appliedState;
         this.maxUnstagedWeightBytes = maxUnstagedWeightBytes;
         this.validator = validator;
         this.workerExecutor = workerExecutor;
@@ -80,7 +83,7 @@ public final class Committer {
     public CompletableFuture<@Nullable Void> submitCommit(
             CommitRequest request, SharedSnapshot snapshot, Executor executor) {
         var waiter = new Waiter(executor);
-        var commit = new PendingCommit(request, snapshot, waiter, ticker.read());
+        var commit = new PendingCommit(request, snapshot, waiter, ticker.read(), appliedState.getPrimaryLossCount());
         if (request.isLarge()) {
             submitAfter(request.acquireTurn(), commit);
         } else {
@@ -213,6 +216,11 @@ public final class Committer {
     }
 
     private void broadcastWriteset(PendingCommit commit, byte[] payload, long lastSeenSeqno) {
+        if (appliedState.getPrimaryLossCount() != commit.getInitialPrimaryLossCount()) {
+            // The node may have rejoined, but clients take a commit that is absent after an eviction as failed.
+            failCommit(commit, AppliedState.createNotPrimaryException());
+            return;
+        }
         WritesetEncoder.setLastSeenSeqno(payload, lastSeenSeqno);
         broadcastCommits.add(commit);
         if (payload.length <= Group.LARGE_MESSAGE_BYTES) {

@@ -13,6 +13,7 @@ public final class PendingCommit {
     private final CommitRequest request;
     private final Waiter waiter;
     private final long startNanos;
+    private final long initialPrimaryLossCount;
 
     /** Kept until the outcome, because a TOO_OLD verdict needs a validation from the same snapshot. */
     private final SharedSnapshot snapshot;
@@ -21,11 +22,21 @@ public final class PendingCommit {
     private @Nullable CompletableFuture<byte[]> trailer;
     private long rejectedBytes;
 
-    PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
+    PendingCommit(
+            CommitRequest request,
+            SharedSnapshot snapshot,
+            Waiter waiter,
+            long startNanos,
+            long initialPrimaryLossCount) {
         this.request = request;
         this.snapshot = snapshot;
         this.waiter = waiter;
         this.startNanos = startNanos;
+        this.initialPrimaryLossCount = initialPrimaryLossCount;
+    }
+
+    long getInitialPrimaryLossCount() {
+        return initialPrimaryLossCount;
     }
 
     long getStartNanos() {

@@ -115,7 +115,7 @@ public final class ReplicaCore {
                 appliedState,
                 new ReadBarrier(group::requestBarrier, appliedState),
                 validator,
-                new Committer(group, validator, options.windowCapacityBytes(), workers, counters, ticker),
+                new Committer(group, appliedState, validator, options.windowCapacityBytes(), workers, counters, ticker),
                 locks,
                 contention,
                 new UpdatePredictor(),

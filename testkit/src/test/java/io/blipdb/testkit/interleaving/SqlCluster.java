@@ -160,6 +160,11 @@ final class SqlCluster implements AutoCloseable {
         return cluster.getNode(nodeId).getStoreDevice()::resume;
     }
 
+    /** Keeps a node from validating large or old transactions until the returned action runs. */
+    Runnable stallWorker(int nodeId) {
+        return cluster.getNode(nodeId).getProcess().stallWorker();
+    }
+
     /** Pauses a node until the others have evicted it. The returned action resumes it, and does not wait. */
     Runnable pauseUntilEvicted(int nodeId) {
         Runnable resume = ProcessFaults.pauseNode(cluster.getNode(nodeId));

@@ -39,6 +39,7 @@ public final class NodeProcess {
     private final ProtocolGroup group;
     private final Store store;
     private final ReplicaCore replica;
+    private final Gate workerGate = new Gate();
     private long clockOffsetNanos;
     private int clockRate = 1;
 
@@ -93,6 +94,12 @@ public final class NodeProcess {
         return gate::resume;
     }
 
+    /** Holds back the replica's long tasks, such as validations, until the returned action runs. */
+    public Runnable stallWorker() {
+        workerGate.suspend();
+        return workerGate::resume;
+    }
+
     public void shiftClock(long offsetNanos) {
         clockOffsetNanos += offsetNanos;
     }
@@ -127,12 +134,13 @@ public final class NodeProcess {
             }
         };
         Gate device = node.getStoreDevice();
+        Executor worker = createThread(device, TICK_NANOS);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 createThread(device, WAKE_UP_NANOS),
                 createThread(device, WAKE_UP_NANOS),
                 clientThread,
                 createThread(device, WAKE_UP_NANOS),
-                createThread(device, TICK_NANOS),
+                task -> worker.execute(() -> workerGate.runWhenOpen(task)),
                 ticker,
                 scheduler.getRandom().nextLong(),
                 node::reportUnexpectedFailure);
