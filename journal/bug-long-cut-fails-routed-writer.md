@@ -12,6 +12,7 @@ A node that was catching up after a blip counted as lagging too. The node had th
 another TLS handshake during the silence. Named locks [no longer need an early move](bug-waiting-transaction-loses-named-lock.md).
 
 **Tests.** `LockHolderMoveTest.holderWhoseReplayDiffersOutlastsTheRetransmissionDelay` and `holderWhoseReplayDiffersWaitsWhileItsNodeAnswersAsPrimary`.
+The former failed intermittently while the first late heartbeat ended the doubling for the other old pings; `ChannelHealthTest` covers that.
 On real processes the holder commits ahead of a waiter after cuts of 7.3 and 8 s.
 
 **Cost.** Those commits still waited for TCP, until 14 and 13 s after the start of the cut. For a node that stays away, 1213 comes after 10 s instead of 9.

@@ -20,8 +20,8 @@ final class ChannelHealth {
     private double latencyNanos;
     private boolean isPrimary;
 
-    /** Whether the node has accepted another connection since the latest heartbeat. */
-    private boolean hasReconnected;
+    /** How many of the pending pings precede the node's latest accepted connection. */
+    private int pingCountBeforeReconnection;
 
     /** Returns whether a ping should be sent, and records it if so. */
     boolean tryStartPing(long nowNanos) {
@@ -40,7 +40,7 @@ final class ChannelHealth {
         // When a stall of the whole cluster ends, nodes may report that one heartbeat apart.
         barrierWaitNanos = Math.min(heartbeat.pendingBarrierNanos(), newHeartbeat.pendingBarrierNanos());
         heartbeat = newHeartbeat;
-        hasReconnected = false;
+        pingCountBeforeReconnection = Math.max(0, pingCountBeforeReconnection - 1);
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
         long sampleNanos = Math.min(nowNanos - pingNanos + barrierNanos, MAX_SAMPLE_NANOS);
@@ -53,11 +53,12 @@ final class ChannelHealth {
     }
 
     void recordReconnection() {
-        hasReconnected = true;
+        pingCountBeforeReconnection = pendingPingNanos.size();
     }
 
     boolean isSilenceExpired(long evictionTimeoutNanos, long nowNanos) {
-        return getPingWaitNanos(nowNanos) >= Ping.computeSilenceTimeoutNanos(evictionTimeoutNanos, hasReconnected);
+        return getPingWaitNanos(nowNanos)
+                >= Ping.computeSilenceTimeoutNanos(evictionTimeoutNanos, pingCountBeforeReconnection > 0);
     }
 
     /** Returns the age of the oldest unanswered ping. */
