@@ -1,4 +1,4 @@
-# Increments deadlock if their counter stops being hot while they wait (open)
+# Increments deadlock if their counter stops being hot while they wait
 
 **Found by** an independent test of the core.
 
@@ -8,6 +8,8 @@ After its commit, seven of the eight get 1213. Without the pause all succeed.
 **Cause.** The waiters are granted `INCREMENT` locks together, and execute again because of the holder's commit. After 3 s without a use, `ContentionTracker.isHotCounter` is false,
 so each now requests an exclusive lock while it keeps the first.
 
-**Open.** No fix was tried. A transaction that holds an `INCREMENT` lock could always add a delta, or release that lock before it requests an exclusive one.
+**Fix.** A counter stays hot for a transaction that holds its increment lock.
 
-**Test.** `ContentionKnownIssuesTest.incrementsOfOneRowDoNotDeadlockAfterALongWait`, expected to fail.
+**Test.** `ContentionKnownIssuesTest.incrementsOfOneRowDoNotDeadlockAfterALongWait` failed before.
+
+**Cost.** None is known.

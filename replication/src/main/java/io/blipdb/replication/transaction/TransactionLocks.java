@@ -401,9 +401,17 @@ final class TransactionLocks {
         return settings.getStatementKind() == StatementKind.WRITE && !isHotCounter(key);
     }
 
-    /** A reservation shows that the counter is hot on another node. */
+    /** A reservation shows that the counter is hot on another node. The holders of increment locks would deadlock on their upgrade. */
     boolean isHotCounter(byte[] key) {
-        return services.contention().isHotCounter(key) || manager.hasReservations(key);
+        return services.contention().isHotCounter(key)
+                || manager.hasReservations(key)
+                || (holdsKeyLock(AccessKind.DELTA, key) && !holdsKeyLock(AccessKind.EXCLUSIVE, key));
+    }
+
+    private boolean holdsKeyLock(AccessKind kind, byte[] key) {
+        LockOwner owner = settings.getLockOwner();
+        return owner.hasSentCommand()
+                && manager.getAvailability(owner, Access.ofKey(kind, key, ColumnMask.ALL)) == Availability.HELD;
     }
 
     /**

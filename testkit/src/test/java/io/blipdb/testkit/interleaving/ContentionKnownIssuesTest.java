@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Open bugs in which a lock that no client holds hides a row or fails a transaction. All times are virtual. */
+/** Bugs in which a lock that no client holds hides a row or fails a transaction. All times are virtual. */
 @Timeout(300)
 class ContentionKnownIssuesTest {
     private static final String INCREMENT = "UPDATE shop.event SET sold = sold + 1 WHERE id = 1";
@@ -44,7 +44,6 @@ class ContentionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "cooled_counter_deadlocks", message = "the errors of UPDATE.*1213")
     void incrementsOfOneRowDoNotDeadlockAfterALongWait() {
         List<SimulatedConnection> buyers = List.of(cluster.openConnection(0), cluster.openConnection(1));
         SimulatedConnection holder = cluster.openConnection(2);
