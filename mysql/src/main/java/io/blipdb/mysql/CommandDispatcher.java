@@ -132,8 +132,7 @@ final class CommandDispatcher {
                 }
                 case COM_RESET_CONNECTION -> {
                     closeStatements();
-                    session.reset();
-                    output.finishWithOk();
+                    session.reset(output::finishWithOk);
                 }
                 case COM_CHANGE_USER -> {
                     closeStatements();

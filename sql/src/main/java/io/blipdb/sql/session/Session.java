@@ -24,6 +24,7 @@ import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.Collation;
@@ -83,6 +84,7 @@ public final class Session implements AutoCloseable {
     private long transactionStartNanos = idleSinceNanos;
     private boolean isMultiStatementsAllowed;
     private boolean isClosed;
+    private CompletableFuture<?> resetLockRelease = CompletableFuture.allOf();
     private volatile boolean isStatementKilled;
 
     Session(long id, SqlEngine engine, Client client) {
@@ -104,7 +106,7 @@ public final class Session implements AutoCloseable {
     public void logIn(Login login, Consumer<Login.Result> resultHandler, Consumer<SqlException> errorHandler) {
         deliverOutcome(
                 logins.verifyLogin(login).thenApplyAsync(result -> admitLogin(login, result), client::runOnEventLoop),
-                resultHandler,
+                result -> runAfterLockRelease(resetLockRelease, () -> resultHandler.accept(result)),
                 error -> {
                     engine.getCounter(StatusCounter.ABORTED_CONNECTS).increment();
                     errorHandler.accept(error);
@@ -151,11 +153,11 @@ public final class Session implements AutoCloseable {
     }
 
     /** Returns the session to its state after login, but keeps the default database. */
-    public void reset() {
-        userLocks.abandonLocks();
+    public void reset(Runnable resultHandler) {
         String database = state.getDatabase();
         Collation databaseCollation = state.getVariables().getCollation(SystemVariable.COLLATION_DATABASE);
-        replaceState(database == null ? null : new Database(database, databaseCollation));
+        resetState(database == null ? null : new Database(database, databaseCollation));
+        runAfterLockRelease(resetLockRelease, resultHandler);
     }
 
     /** Interrupts the current statement, then rolls back and releases all locks. A commit in progress completes. */
@@ -538,14 +540,39 @@ public final class Session implements AutoCloseable {
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
         setAccountIdentity(accepted.account(), accepted.maxConnectionCount());
-        userLocks.abandonLocks();
         setActiveRoles(accepted.defaultRoles());
         loginCollation = login.collation();
-        replaceState(accepted.database());
+        resetState(accepted.database());
         if (login.interactive()) {
             getVariables()
                     .setValue(
                             SystemVariable.WAIT_TIMEOUT, getVariables().getInteger(SystemVariable.INTERACTIVE_TIMEOUT));
+        }
+    }
+
+    private void resetState(@Nullable Database database) {
+        SessionTransaction transaction = state.getTransaction();
+        boolean hasLockRows = userLocks.hasLocks() || tableLocks.hasLocks() || tableLocks.hasGlobalReadLock();
+        userLocks.abandonLocks();
+        replaceState(database);
+        resetLockRelease = hasLockRows
+                ? CompletableFuture.allOf(
+                        transaction.getLockRelease(),
+                        engine.getNamedLocks().getLockRelease(),
+                        engine.getTableLocks().getLockRelease())
+                : transaction.getLockRelease();
+    }
+
+    /** A client that is told of a release may at once test the locks on another node. */
+    void runAfterLockRelease(CompletableFuture<?> release, Runnable responder) {
+        if (release.isDone()) {
+            responder.run();
+        } else {
+            release.whenComplete((_, _) -> client.runOnEventLoop(() -> {
+                if (!isClosed) {
+                    responder.run();
+                }
+            }));
         }
     }
 
@@ -598,7 +625,8 @@ public final class Session implements AutoCloseable {
             } else if (!isClosed) {
                 SqlException error = Failures.toSqlException(failure);
                 if (Failures.endsTransaction(error)) {
-                    state.getTransaction().rollback();
+                    // Connector/J ignores the error of a preparation.
+                    state.getTransaction().abortIfOpen();
                 }
                 errorHandler.accept(error);
             }

@@ -291,7 +291,7 @@ public final class SessionMigration {
         return outcome;
     }
 
-    /** Rolls back, and makes the next statement other than ROLLBACK fail with error 1213. */
+    /** Rolls back, and makes the next statement that uses a table or commits fail with error 1213. */
     public void abortTransaction() {
         session.getState().getTransaction().abort();
     }

@@ -86,6 +86,7 @@ final class StatementExecution {
     private boolean isOnWorker;
     private boolean isAborted;
     private boolean isSuspended;
+    private boolean mayClientIgnoreError;
     private boolean isCommitting;
     private boolean commitsPreviousWrites;
 
@@ -289,8 +290,9 @@ final class StatementExecution {
             control.requireWorkerThread();
         }
         Plan plan = attempt.resolveInitialPlan();
-        if (transaction.isAborted() && !(plan.syntax() instanceof SessionStatement.Rollback)) {
-            throw ConflictErrors.createMismatchError();
+        mayClientIgnoreError = !plan.canFailTransaction() && !isRollback();
+        if (plan.canFailTransaction()) {
+            transaction.checkNotAborted();
         }
         long timeoutMillis = plan.timeoutHintMillis() > 0
                 ? plan.timeoutHintMillis()
@@ -635,7 +637,11 @@ final class StatementExecution {
         }
         // MySQL refuses such a write before it starts a transaction.
         boolean isRefusedWrite = error.getCode() == ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION;
-        if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
+        boolean reportsOutcome =
+                isCommitting || (transaction.isAborted() && error.getCode() == ErrorCode.LOCK_DEADLOCK);
+        if (Failures.endsTransaction(error) && mayClientIgnoreError && !reportsOutcome) {
+            transaction.abortIfOpen();
+        } else if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
             if (isRefusedWrite) {
                 transaction.keepCharacteristics();
             }
@@ -659,17 +665,7 @@ final class StatementExecution {
         }
     }
 
-    /** A client that is told of a rollback may at once look for the rows with NOWAIT or SKIP LOCKED on another node. */
     private void sendAfterLockRelease(SqlException error) {
-        CompletableFuture<?> release = transaction.getLockRelease();
-        if (release.isDone()) {
-            client.finishWithError(error);
-        } else {
-            release.whenComplete((_, _) -> client.runOnEventLoop(() -> {
-                if (!session.isClosed()) {
-                    client.finishWithError(error);
-                }
-            }));
-        }
+        session.runAfterLockRelease(transaction.getLockRelease(), () -> client.finishWithError(error));
     }
 }

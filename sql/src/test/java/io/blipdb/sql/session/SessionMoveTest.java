@@ -92,7 +92,7 @@ class SessionMoveTest {
         long version = connection.callSession(Session::getSettingsVersion);
         execute(statement);
         long changedVersion = connection.callSession(Session::getSettingsVersion);
-        connection.runSession(Session::reset);
+        connection.runSession(session -> session.reset(() -> {}));
 
         assertThat(changedVersion)
                 .isGreaterThan(version)

@@ -3,8 +3,9 @@ package io.blipdb.testkit.client;
 import static io.blipdb.testkit.client.ClientDatabase.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mysql.cj.NativeSession;
+import com.mysql.cj.jdbc.JdbcConnection;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -78,7 +79,6 @@ class ClusterSessionTest {
 
     /** Connector/J ignores error 1047 of the preparation, and sends the statement as text. */
     @Test
-    @ExpectedFailure(issue = "refused_prepare_commits_half_transaction", message = "the booking count.*\"1\"")
     void transactionStaysAtomicAfterARefusedPreparation() throws Exception {
         try (Connection writer = DriverManager.getConnection(
                 database.getUrl("mysql", 0) + "?useServerPrepStmts=true", "root", database.getPassword())) {
@@ -100,6 +100,30 @@ class ClusterSessionTest {
         assertThat(database.execute("SELECT COUNT(*) FROM booking").getFirst())
                 .as("the booking count")
                 .isIn("0", "2");
+    }
+
+    @Test
+    void locksAreFreeOnceAResetOrAChangeOfUserReturns() throws Exception {
+        database.execute("INSERT INTO booking VALUES (1, NULL)");
+        try (Connection holder =
+                        DriverManager.getConnection(database.getUrl("mysql", 0), "root", database.getPassword());
+                Connection observer = database.connect(1)) {
+            JdbcConnection session = holder.unwrap(JdbcConnection.class);
+            for (int iteration = 0; iteration < 60; iteration++) {
+                boolean usesNamedLock = iteration % 2 == 0;
+                execute(holder, "BEGIN");
+                execute(holder, usesNamedLock ? "DO GET_LOCK('reset', 0)" : "SELECT 1 FROM booking FOR UPDATE");
+                if (iteration < 30) {
+                    ((NativeSession) session.getSession()).resetSessionState();
+                } else {
+                    session.changeUser("root", database.getPassword());
+                }
+
+                String query =
+                        usesNamedLock ? "SELECT IS_FREE_LOCK('reset')" : "SELECT 1 FROM booking FOR UPDATE SKIP LOCKED";
+                assertThat(execute(observer, query)).as(query).containsExactly("1");
+            }
+        }
     }
 
     @Test

@@ -2,6 +2,13 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.CatalogKeys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -46,6 +53,24 @@ class CrossNodeLockTest {
         assertThat(waits.stream().map(cluster::awaitResult).map(Response::errorNumber))
                 .as("the errors of both waiters")
                 .contains(NAMED_LOCK_DEADLOCK);
+    }
+
+    @Test
+    void locksOfAnEvictedNodeStayFreeWhenItReturns() {
+        TransactionManager manager = cluster.getTransactionManager(0);
+        cluster.executeScript(cluster.openConnection(2), "DO GET_LOCK('job', 0); LOCK TABLES shop.seat WRITE");
+        Runnable resumeNode = cluster.pauseUntilEvicted(2);
+        assertThat(cluster.waitUntil(() -> !hasKeys(manager, CatalogKeys.encodeTableLockPrefix())
+                        && !hasKeys(manager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID))))
+                .as("the other nodes have deleted the rows of the locks")
+                .isTrue();
+
+        resumeNode.run();
+
+        assertThat(cluster.waitUntil(() -> manager.isMemberInView(2))).isTrue();
+        assertThat(cluster.executeStatement(first, "SELECT IS_FREE_LOCK('job') FROM seat WHERE id = 1")
+                        .listKeys())
+                .containsExactly("1");
     }
 
     @Test
@@ -186,5 +211,13 @@ class CrossNodeLockTest {
 
     private Response tryStatement(SimulatedConnection connection, String sql) {
         return cluster.awaitResult(connection.submitStatement(sql));
+    }
+
+    private static boolean hasKeys(TransactionManager manager, byte[] prefix) {
+        try (Transaction snapshot = manager.beginLocalRead();
+                Cursor cursor =
+                        snapshot.scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
+            return cursor.next();
+        }
     }
 }

@@ -43,7 +43,7 @@ class RoutedLockKnownIssuesTest {
     @ExpectedFailure(issue = "moved_autocommit_skips_own_lock", message = "the free rows.*\\[\\]")
     void movedAutocommitStatementGetsTheRowOfItsFirstAttempt() {
         SimulatedClient client = router.openClient();
-        SimulatedNode node = findNode(client);
+        SimulatedNode node = router.findNode(client);
         long requestCount = countLockRequests(node);
         CompletableFuture<Response> read = ScriptedRouter.sendCommand(client, COM_QUERY, LOCK_QUERY);
         cluster.waitUntil(() -> countLockRequests(node) > requestCount, () -> "the node requests the lock");
@@ -61,7 +61,7 @@ class RoutedLockKnownIssuesTest {
         SimulatedClient holder = router.openClient();
         router.executeRequest(holder, "BEGIN; " + LOCK_QUERY);
         Runnable resume = ProcessFaults.stallDevice(
-                cluster.getRoute(findNode(holder).getId()).requests());
+                cluster.getRoute(router.findNode(holder).getId()).requests());
         cluster.runFor(ScriptedRouter.BLIP_DURATION);
         holder.disconnect();
         cluster.runFor(ScriptedRouter.BLIP_DURATION);
@@ -78,7 +78,7 @@ class RoutedLockKnownIssuesTest {
     void rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction() {
         SimulatedClient holder = router.openClient();
         router.executeRequest(holder, "START TRANSACTION WITH CONSISTENT SNAPSHOT; " + LOCK_QUERY);
-        findNode(holder).kill();
+        router.findNode(holder).kill();
         router.executeRequest(holder, "ROLLBACK");
 
         assertThat(router.executeRequest(holder, LOCK_QUERY))
@@ -92,11 +92,5 @@ class RoutedLockKnownIssuesTest {
                 .getStatus()
                 .counters()
                 .getOrDefault("cluster_lock_requests", 0L);
-    }
-
-    /** A transaction that has asked for its node's name cannot be replayed on another node. */
-    private SimulatedNode findNode(SimulatedClient client) {
-        String name = router.executeRequest(client, "SELECT @@wsrep_node_name").getFirst();
-        return cluster.getNodes().getNode(Integer.parseInt(name.substring("node".length())));
     }
 }

@@ -84,24 +84,6 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"RELEASE SAVEPOINT nested", "SELECT DATABASE()", "SHOW WARNINGS"})
-    @ExpectedFailure(issue = "ignored_error_commits_half_transaction", message = "the inserted seats.*\"4\"")
-    void ignoredErrorOfAStatementWithoutTablesCommitsNothing(String statement) {
-        SimulatedClient writer = router.openClient();
-        SimulatedNode node = findNode(writer);
-        router.executeRequest(
-                writer, "BEGIN; SELECT price FROM shop.seat; SAVEPOINT nested; INSERT INTO shop.seat VALUES (3, 100)");
-        router.executeRequest(router.openClient(), "UPDATE shop.seat SET price = 200 WHERE id = 1");
-        node.kill();
-        var _ = router.tryRequest(writer, statement);
-        var _ = router.tryRequest(writer, "INSERT INTO shop.seat VALUES (4, 100); COMMIT");
-
-        assertThat(router.executeRequest(router.openClient(), "SELECT id FROM shop.seat WHERE id > 2"))
-                .as("the inserted seats")
-                .isEmpty();
-    }
-
     @Test
     @ExpectedFailure(issue = "stalled_routed_client_keeps_locks", message = "the error of the read.*but was: 3572")
     void clientThatStopsReadingLosesItsLocksAtTheWriteTimeout() {

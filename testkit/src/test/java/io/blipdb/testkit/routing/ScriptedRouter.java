@@ -8,6 +8,7 @@ import io.blipdb.router.core.RouterCounter;
 import io.blipdb.router.core.RouterStatus;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,12 @@ final class ScriptedRouter {
     ScriptedRouter(String name, RoutedCluster cluster, UnaryOperator<FrameSink> sinkDecorator) {
         this.cluster = cluster;
         router = new SimulatedRouter(name, cluster, sinkDecorator);
+    }
+
+    /** A transaction that has asked for its node's name cannot be replayed on another node. */
+    SimulatedNode findNode(SimulatedClient client) {
+        String name = executeRequest(client, "SELECT @@wsrep_node_name").getFirst();
+        return cluster.getNodes().getNode(Integer.parseInt(name.substring("node".length())));
     }
 
     SimulatedClient openClient() {

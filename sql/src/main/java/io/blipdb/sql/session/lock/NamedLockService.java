@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Runnables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -39,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * One node's part of the named locks. A lock is a replicated row, taken by a certified transaction, so a blip or a
  * sequencer handover can neither lose it nor grant it twice. A row counts only while its member is in the view or its
  * routed session may still take it over, and each member deletes the rows that none of its sessions claims, such as
- * those of its previous process.
+ * those of its previous process. It also deletes those of evicted members, which would count again at their return.
  */
 public final class NamedLockService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NamedLockService.class);
@@ -190,6 +193,11 @@ public final class NamedLockService implements AutoCloseable {
         reconciler.execute(this::reconcileLocks);
     }
 
+    /** Returns a future that completes once the locks that were abandoned so far are free, or the node has no quorum. */
+    public CompletableFuture<?> getLockRelease() {
+        return CompletableFuture.runAsync(Runnables.doNothing(), reconciler);
+    }
+
     void abandonLocksUnlessTakenOver(List<String> names, SessionLocks owner) {
         reconciler.schedule(() -> removeClaims(names, owner), TAKEOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -315,7 +323,7 @@ public final class NamedLockService implements AutoCloseable {
                         snapshot.scan(keyPrefix, Keys.getPrefixEnd(keyPrefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
                 String name = decodeName(cursor.getKey(), keyPrefix);
-                if (!claims.containsKey(name) && needsLocalClaim(snapshot, LockRecord.decode(cursor.getValue()))) {
+                if (isObsolete(snapshot, name, LockRecord.decode(cursor.getValue()))) {
                     names.add(name);
                 }
             }
@@ -328,9 +336,8 @@ public final class NamedLockService implements AutoCloseable {
         transactionManager.executeBlocking(transaction -> {
             for (String name : names) {
                 if (readRecord(transaction, name)
-                                .filter(lock -> needsLocalClaim(transaction, lock))
-                                .isPresent()
-                        && !claims.containsKey(name)) {
+                        .filter(lock -> isObsolete(transaction, name, lock))
+                        .isPresent()) {
                     transaction.delete(encodeKey(name));
                 }
             }
@@ -338,11 +345,22 @@ public final class NamedLockService implements AutoCloseable {
         });
     }
 
+    /** Before version 4, the row of an evicted member does not tell whether a router may still take it over. */
+    private boolean isObsolete(Transaction transaction, String name, LockRecord lock) {
+        return !claims.containsKey(name)
+                && (needsLocalClaim(transaction, lock)
+                        || (transactionManager.getClusterVersion() >= VersionRange.VERSION_4
+                                && !isValid(transaction, lock)));
+    }
+
     private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
-        return readRecord(transaction, name)
-                .filter(lock -> transactionManager.isMemberInView(lock.memberId())
-                        || (lock.isMovable() && transactionManager.isMemberRecentlyRemoved(lock.memberId()))
-                        || retainsLocks.test(transaction, lock.connectionId()));
+        return readRecord(transaction, name).filter(lock -> isValid(transaction, lock));
+    }
+
+    private boolean isValid(Transaction transaction, LockRecord lock) {
+        return transactionManager.isMemberInView(lock.memberId())
+                || (lock.isMovable() && transactionManager.isMemberRecentlyRemoved(lock.memberId()))
+                || retainsLocks.test(transaction, lock.connectionId());
     }
 
     private Optional<LockRecord> readRecord(Transaction transaction, String name) {

@@ -136,6 +136,11 @@ public record Plan(
         return !description.getColumns().isEmpty();
     }
 
+    /** Returns whether the statement can roll its transaction back in MySQL. Clients may ignore the errors of others. */
+    public boolean canFailTransaction() {
+        return commitsFirst || changesData() || (!tableUses.isEmpty() && !readsOnlyMetadata());
+    }
+
     public boolean readsOnlyMetadata() {
         return syntax instanceof ShowStatement || syntax instanceof SchemaStatement.MaintainTable;
     }

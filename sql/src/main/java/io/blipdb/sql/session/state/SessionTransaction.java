@@ -127,6 +127,25 @@ public final class SessionTransaction {
         isAborted = true;
     }
 
+    /** Like {@link #rollback}, but a transaction that outlasts its statements becomes aborted. */
+    public void abortIfOpen() {
+        if (hasState() && !isAutocommitted()) {
+            abort();
+        } else {
+            rollback();
+        }
+    }
+
+    /** Throws error 1213 if the transaction is aborted. It stays so until its rollback. */
+    public void checkNotAborted() {
+        if (isAborted) {
+            throw SqlException.withMessage(
+                    ErrorCode.LOCK_DEADLOCK,
+                    ErrorCode.LOCK_DEADLOCK.formatMessage()
+                            + " (the transaction could not continue after a fault of its node)");
+        }
+    }
+
     /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
     public void setMoveCount(int moveCount) {
         this.moveCount = moveCount;
@@ -299,6 +318,7 @@ public final class SessionTransaction {
 
     /** Makes the transaction commit with the current statement, as enabling autocommit does. */
     public void endWithStatement() {
+        checkNotAborted();
         keepCharacteristics();
         isCommitRequested = true;
         if (isExplicit && transaction == null) {
@@ -386,6 +406,7 @@ public final class SessionTransaction {
      *     the transaction no longer appears open. It returns the tag of the writeset, or null for none.
      */
     public CompletableFuture<?> commit(Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
+        checkNotAborted();
         Transaction replicated = transaction;
         Transaction committing = replicated == null ? null : getTransaction();
         clearState();
@@ -538,6 +559,9 @@ public final class SessionTransaction {
     }
 
     public void rollbackToSavepoint(String name) {
+        if (isAborted) {
+            return;
+        }
         removeSavepointsAfter(name);
         if (transaction != null) {
             getTransaction().rollbackTo(savepoints.sequencedValues().getLast());
@@ -545,6 +569,9 @@ public final class SessionTransaction {
     }
 
     public void releaseSavepoint(String name) {
+        if (isAborted) {
+            return;
+        }
         removeSavepointsAfter(name);
         removeLastSavepoint();
     }
