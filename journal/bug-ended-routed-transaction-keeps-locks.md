@@ -10,4 +10,4 @@ After the crash, `SessionStatus.withAbortedTransaction` has the next lock owner 
 
 **Open.** No fix was tried. In both cases another node could take the locks over and release them.
 
-**Test.** `RoutedLockKnownIssuesTest.disconnectDuringACutReleasesRowLocks` and `rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction`, expected to fail.
+**Test.** `OrphanedLockTest.disconnectDuringACutReleasesRowLocks` and `rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction`, expected to fail.

@@ -1,4 +1,4 @@
-# A moved autocommit statement skips the rows that its first attempt has locked (open)
+# A moved autocommit statement skips the rows that its first attempt has locked
 
 **Found by** an independent test of the core.
 
@@ -8,6 +8,9 @@ and `UPDATE job JOIN (SELECT ... FOR UPDATE SKIP LOCKED)` claims no job. Twelve 
 **Cause.** The first attempt got its lock on the paused node as `OwnerIdentity.SINGLE_STATEMENT`, which the next node does not adopt. `HolderMonitor` revokes such a lock only for a queued waiter,
 and `SKIP LOCKED` and `NOWAIT` never queue. The lock therefore stays until the node returns or is evicted.
 
-**Open.** No fix was tried. The fence of the stream could release the locks of its single statements.
+**Fix.** After a move, an autocommit locking read waits for the single statements of the other members, and its node revokes those of a failed member. From cluster version 4 that revocation needs no queued waiter.
+The wait alone passed the finder's script, because its pauses are shorter, but not the test.
 
-**Test.** `RoutedLockKnownIssuesTest.movedAutocommitStatementGetsTheRowOfItsFirstAttempt`, expected to fail.
+**Test.** `OrphanedLockTest.movedAutocommitStatementGetsTheRowOfItsFirstAttempt`.
+
+**Cost.** Such a statement waits for the revocation, or for 0.9 s beside a long autocommit statement of a healthy node. A rule of the lock table changes.

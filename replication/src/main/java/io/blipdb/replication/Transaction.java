@@ -332,6 +332,10 @@ public interface Transaction extends AutoCloseable {
     @Nullable
     CompletableFuture<@Nullable Void> adoptLocks();
 
+    /** Lets the earlier attempt of an autocommit statement, which has no lock owner, lose its locks. Null if it has none. */
+    @Nullable
+    CompletableFuture<@Nullable Void> awaitSingleStatements();
+
     /** Rolls back, cancels a pending wait, and releases snapshot and locks. No effect after {@link #commit()}. */
     @Override
     void close();

@@ -124,13 +124,15 @@ final class HolderMonitor {
     }
 
     /** Also cancels the waits of a failed holder's node, each of which would otherwise become another such holder. */
-    List<LockCommand> listRevocations(LockTable table, long nowNanos) {
+    List<LockCommand> listRevocations(LockTable table, boolean areStatementsAwaited, long nowNanos) {
         List<LockCommand> revocations = new ArrayList<>();
         Set<Integer> failedMemberIds = new HashSet<>();
         for (LockHolder holder : table.getHolders()) {
-            if (hasFailed(holder, nowNanos) && table.findBlockingLock(holder) != null) {
+            boolean isSingleStatement = holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT);
+            if (hasFailed(holder, nowNanos)
+                    && ((isSingleStatement && areStatementsAwaited) || table.findBlockingLock(holder) != null)) {
                 failedMemberIds.add(holder.memberId);
-                if (holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT)) {
+                if (isSingleStatement) {
                     revocations.add(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, true));
                 }
             }

@@ -56,6 +56,7 @@ public final class LockManager {
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
     private final SharedLockTable table =
             new SharedLockTable(new LockTable(LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
+    private final SingleStatementWaits statementWaits = new SingleStatementWaits(table);
 
     // What the table's writer has yet to tell this node's transactions.
     private final List<LockCommand> appliedCommands = new ArrayList<>();
@@ -292,6 +293,11 @@ public final class LockManager {
                                 : CompletableFuture.<@Nullable Void>failedFuture(failure));
     }
 
+    /** See {@link io.blipdb.replication.Transaction#awaitSingleStatements}. */
+    public synchronized @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements(LockOwner owner) {
+        return statementWaits.addWait(owner, memberId, ticker.read());
+    }
+
     /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as far as this node knows. */
     public boolean hasEarlierAttempt(long ownerId, int attempt) {
         return table.hasEarlierAttempt(new OwnerIdentity(ownerId, attempt));
@@ -473,6 +479,7 @@ public final class LockManager {
                 requests.failAll(isReplicated, completions);
             }
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
+            statementWaits.completeEndedWaits(nowNanos, completions);
             if (isReplicated && isPrimary) {
                 takeoverTimer.advanceClock(nowNanos);
                 monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
@@ -504,8 +511,8 @@ public final class LockManager {
         if (requests.hasPendingMaintenance()) {
             return;
         }
-        if (hasQueuedOwner && monitor.suspectsMember(nowNanos)) {
-            table.readTable(current -> monitor.listRevocations(current, nowNanos))
+        if ((hasQueuedOwner || statementWaits.hasWaits()) && monitor.suspectsMember(nowNanos)) {
+            table.readTable(current -> monitor.listRevocations(current, statementWaits.hasWaits(), nowNanos))
                     .forEach(requests::sendMaintenanceCommand);
         }
         if (nowNanos - nextOrphanSearchNanos >= 0) {

@@ -236,7 +236,7 @@ final class LockTable {
             }
             case LockCommand.Revoke revocation -> {
                 if (holder != null && holder.grantSeqno == revocation.grantSeqno()) {
-                    revokeLocks(holder, revocation.takesLocks() ? findBlockingLock(holder) : null);
+                    revokeLocks(holder, revocation.takesLocks() ? findRevocableLock(holder) : null);
                 }
             }
         }
@@ -517,6 +517,14 @@ final class LockTable {
         holders.putHolder(transactionId, holder);
         listener.onEvent(predecessor.memberId, new LockEvent.LocksLost(predecessor.transactionId, null));
         return true;
+    }
+
+    /** From cluster version 4 a single statement needs no queued waiter; see {@link SingleStatementWaits}. */
+    private @Nullable Access findRevocableLock(LockHolder holder) {
+        boolean needsNoWaiter = clusterVersion >= VersionRange.VERSION_4
+                && holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT)
+                && !holder.grantedLocks.isEmpty();
+        return needsNoWaiter ? holder.grantedLocks.getFirst().access : findBlockingLock(holder);
     }
 
     private void revokeLocks(LockHolder holder, @Nullable Access blockingLock) {

@@ -677,6 +677,11 @@ public final class ReplicatedTransaction implements Transaction {
         return settings.hasLockOwner() ? services.locks().adoptLocks(settings.getLockOwner()) : null;
     }
 
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements() {
+        return services.locks().awaitSingleStatements(settings.getLockOwner());
+    }
+
     private void discardState() {
         ended = true;
         snapshot.closeCursors();

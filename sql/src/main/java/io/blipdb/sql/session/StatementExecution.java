@@ -338,7 +338,7 @@ final class StatementExecution {
                 plan.needsWriteAccess() && transaction.getCharacteristics().readOnly();
         return takesFirstSnapshot && (plan.readsOnlyMetadata() || isRefusedWrite)
                 ? transaction.beginStatementWithoutTakeover(isQuery)
-                : transaction.beginStatement(isQuery);
+                : plan.hasLockingRead() ? transaction.beginLockingRead(isQuery) : transaction.beginStatement(isQuery);
     }
 
     private Phase begin() {

@@ -338,6 +338,13 @@ public final class SessionTransaction {
         return takeover == null ? prepared.beginStatement() : takeover.thenCompose(_ -> prepared.beginStatement());
     }
 
+    /** Like {@link #beginStatement}. SKIP LOCKED and NOWAIT must not meet the locks of the statement's earlier attempt. */
+    public CompletableFuture<?> beginLockingRead(boolean isQuery) {
+        Transaction prepared = prepareTransaction(isQuery);
+        CompletableFuture<?> wait = adoptsLocks && isAutocommitted() ? prepared.awaitSingleStatements() : null;
+        return wait == null ? beginStatement(isQuery) : wait.thenCompose(_ -> prepared.beginStatement());
+    }
+
     /** Like {@link #beginStatement}, for one that locks no row and may end in {@link #undoFirstStatement}. */
     public CompletableFuture<?> beginStatementWithoutTakeover(boolean isQuery) {
         return prepareTransaction(isQuery).beginStatement();

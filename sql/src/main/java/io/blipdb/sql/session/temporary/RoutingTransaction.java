@@ -349,6 +349,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements() {
+        return replicated.awaitSingleStatements();
+    }
+
+    @Override
     public void close() {
         replicated.close();
         if (!store.isCommitPending()) {

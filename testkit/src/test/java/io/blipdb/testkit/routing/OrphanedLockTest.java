@@ -17,9 +17,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Open bugs in which a routed session leaves locks on its previous node. All times are virtual. */
+/** The locks that a routed session leaves on its previous node. All times are virtual. */
 @Timeout(300)
-class RoutedLockKnownIssuesTest {
+class OrphanedLockTest {
     private static final String LOCK_QUERY = "SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE SKIP LOCKED";
 
     private final Scheduler scheduler = new Scheduler(1);
@@ -40,7 +40,6 @@ class RoutedLockKnownIssuesTest {
 
     /** The stalled store keeps the node from applying the grant before its pause. */
     @Test
-    @ExpectedFailure(issue = "moved_autocommit_skips_own_lock", message = "the free rows.*\\[\\]")
     void movedAutocommitStatementGetsTheRowOfItsFirstAttempt() {
         SimulatedClient client = router.openClient();
         SimulatedNode node = router.findNode(client);
