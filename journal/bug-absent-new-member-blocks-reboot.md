@@ -17,5 +17,6 @@ which is a minority of five. Resuming would then lose commits, so `threeOfFourFo
 | Log a marker before a newcomer's vote | The snapshots predate the marker. |
 | Remember that the newcomer had no better log | It can get its vote afterwards, and in seed 1604 two of the three voters never heard it. |
 | Require every old voter for a newcomer's vote | No member could be added while one is down, and release 0.2.0 did not require it. |
+| Wait only if a restored minority could hide the growth | This was built. It passes seed 1362, but restored founders then split the cluster again if they are half of the listed members, or their files list only a part of its growth. |
 
 **Test.** `SimulatedGrowthRollbackTest.votersResumeAfterRebootsWithoutAnAddedMemberThatHasNeverRun` is expected to fail.

@@ -10,3 +10,5 @@
 DDL of temporary tables checks the access mode.
 
 **Test.** `TransactionComparisonTest`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** The appended table starts with a newline.
 
 **Test.** `RouterOperationsTest.routerIsAddedToAListWithoutAFinalNewline`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -16,3 +16,5 @@ for the ids of its open transactions remains to be tried.
 A reset does not wait either if its statement also copies the table, as with `MODIFY`.
 
 **Tests.** `autoIncrementResetSkipsTheIdOfAnOpenTransaction` in `DefinitionLockTest` and, as an expected failure, in `DefinitionKnownIssuesTest`.
+
+**Cost.** Such a reset can wait for open inserts. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@
 which is now reported before any assignment.
 
 **Test.** `enablingAndDisablingAutocommitInOneStatementCommits` and `refusedAccessModeBesideAutocommitKeepsTheTransaction` in `TransactionComparisonTest`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

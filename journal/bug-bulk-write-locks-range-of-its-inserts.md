@@ -9,3 +9,5 @@
 **Fix.** The plain reads are counted first.
 
 **Test.** `UncommittedInsertTest.largeInsertFromAQueryDoesNotLockTheRangeOfItsKeys` failed before.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

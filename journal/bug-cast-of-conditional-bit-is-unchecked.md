@@ -9,3 +9,5 @@
 **Fix.** It is converted to bytes.
 
 **Test.** `ParameterComparisonTest.castOfAConditionalWithAParameterChecksTheBytesOfABitBranch`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

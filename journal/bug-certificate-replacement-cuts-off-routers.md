@@ -7,3 +7,5 @@
 **Fix.** Each of the three steps names the routers' files, and their restart before the next step.
 
 **Test.** `CertificateRotationTest` checks the instructions of each step.
+
+**Cost.** Routers restart in each step. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

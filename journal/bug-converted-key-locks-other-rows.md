@@ -7,6 +7,7 @@ A new first `ENUM` member does the same. After a change to or from `VARCHAR`, a 
 
 **Cause.** `StorageAssignment` records the former keyspace although its keys are converted, so statements compare their new key bytes with locks on old ones.
 
-**Open.** No fix was tried.
+**Open.** Recording no former keyspace for a converted key passed this test, and was undone: `FOR UPDATE` of the whole table then no longer waited for the holder of one row.
+Two holders are worse than a skipped row. A complete fix has to compute each row's former key, as for [new keys](bug-new-key-ignores-row-locks.md).
 
 **Test.** `TableCopyLockTest.lockCoversNoOtherRowAfterConversionOfPrimaryKey`.

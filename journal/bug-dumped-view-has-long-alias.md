@@ -10,3 +10,5 @@ as it does its own text for that view. BlipDB loads it.
 **Fix.** `QueryRewriter.replaceInvalidLabels` gives the item a short alias, in new views and in the dumps of older ones.
 
 **Test.** `NameResolutionComparisonTest.mySqlAcceptsTheDumpOfAViewWithALongQualifiedItem`.
+
+**Cost.** `SHOW CREATE VIEW` shows the alias. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@
 such as 1046 and 1066, do not commit. They are recognized by their code, so 1426 of `NOW(9)` does not commit either, although it does in MySQL. No format changes.
 
 **Test.** `WriteDifferentialTest.failedStatementCommitsImplicitlyAsInMySql`.
+
+**Cost.** Such a statement now waits for a commit, and a later `ROLLBACK` undoes nothing. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** The missing field is null, and such a check stops replication at the `MODIFY`, unless it is that of a JSON column.
 
 **Test.** `ImpliedActionsTest`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

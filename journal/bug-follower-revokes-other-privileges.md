@@ -9,3 +9,5 @@
 **Fix.** The applier's session knows that its source is MariaDB, and `GrantStatements` then uses MariaDB's scopes. It also ignores a privilege that the grant lacks, as MariaDB does. A translation of the text would need two statements, which would not be atomic.
 
 **Test.** `MariaDbFollowerTest.revocationOfAllPrivilegesIncludesRoles` and `revocationOfGlobalPrivilegesKeepsDatabaseGrants`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** `TokenTranslator` removes the quotes. No role of MariaDB can have that name.
 
 **Test.** `MariaDbFollowerTest.removalOfTheDefaultRoleIsFollowed`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** `ImpliedActions` puts its actions first, recreates the checks of a renamed column, and makes an expression of the `TEXT` default. `DefinitionTranslator` spells out the precision. No fix was tried for the Aria case, where the stop is the safe side.
 
 **Tests.** `MariaDbFollowerTest.definitionIsFollowed`; for the open case, `ReplicationKnownIssuesTest.definitionOfMariaDbIsFollowed`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -7,3 +7,5 @@
 **Fix.** `TokenTranslator` adds `IF EXISTS` to a `DROP TABLE` or `DROP SEQUENCE` of several names. `DROP VIEW` and `DROP USER` are logged with their error, and still stop replication with its number.
 
 **Test.** `MariaDbFollowerTest.partlyFailedDropIsFollowed`; for the open cases, `partlyFailedDropOfUsersOrViewsIsFollowed`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** `TokenTranslator` turns the statement into `ALTER USER ... IDENTIFIED BY PASSWORD`. It also translates `USING PASSWORD(...)`.
 
 **Test.** `MariaDbFollowerTest.changedPasswordIsAccepted`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** The reset does not count as growth. It stores one account of a fixed size.
 
 **Test.** `FullVolumeTest.rootPasswordIsResetOnAFullVolume`.
+
+**Cost.** One account record can be written to a full volume. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

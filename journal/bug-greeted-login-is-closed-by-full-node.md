@@ -9,3 +9,5 @@
 **Fix.** A login with a ticket is admitted beyond the limit, like a moved session. A refused login gets no ticket.
 
 **Test.** `SessionMoveFaultTest.greetedLoginMovesToAFullNode`.
+
+**Cost.** A node can exceed its connection limit by those logins. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

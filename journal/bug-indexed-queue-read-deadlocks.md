@@ -12,3 +12,5 @@ takes its locks in key order, and then waits for the range too. The first worker
 **Fix.** The first worker releases its [provisional locks](bug-later-queue-read-deadlocks.md), and so the range, before it waits for the row.
 
 **Test.** `QueueWorkerLockTest.workersOfAnIndexedQueueDoNotDeadlock`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

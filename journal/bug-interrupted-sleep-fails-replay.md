@@ -9,3 +9,5 @@
 **Fix.** From cluster version 4, the result of `SLEEP` in a statement without tables is one of its `StatementInputs`. With tables, an interruption is an error, which the record already has.
 
 **Test.** `SessionMoveFaultTest.transactionMovesAfterAnInterruptedSleep`.
+
+**Cost.** One more value in the transaction's record. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

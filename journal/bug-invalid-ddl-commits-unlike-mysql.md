@@ -15,3 +15,5 @@ during planning. As in MySQL, they now also fail a statement with `IF EXISTS` or
 The length of a column name, and a literal default of a `TEXT` column, which depends on `sql_mode`, are still checked during execution.
 
 **Tests.** `invalidDefinitionCommitsImplicitlyAsInMySql` in `DefinitionLockComparisonTest` and, for the rest, in `DefinitionKnownIssuesTest`.
+
+**Cost.** Invalid definitions with `IF NOT EXISTS` now fail, as in MySQL. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

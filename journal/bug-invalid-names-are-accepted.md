@@ -9,3 +9,5 @@
 **Fix.** Each table can be named once in all clauses. The parser checks the database of a qualified name, `DROP`, `ALTER`, `SHOW` and `GRANT`. `USE` still gives 1049.
 
 **Test.** `NameResolutionComparisonTest.invalidOrRepeatedNameIsRefused`.
+
+**Cost.** These statements now fail, as in MySQL. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

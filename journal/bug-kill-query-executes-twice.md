@@ -9,3 +9,5 @@
 **Fix.** The `KILL` of a routed session moves to a worker before it sends its request.
 
 **Test.** `KillQueryTest.killQueryReachesItsTargetOnce`.
+
+**Cost.** A routed `KILL` uses a worker thread. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** The outcome has the ids that arrived before the statement started. A `KILL` of the statement itself still follows it to the next node.
 
 **Test.** `SessionMoveFaultTest.killQueryDoesNotInterruptARequestAgainAfterAnExplicitCommit`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@
 statements, and the publication of an online change. No format changes. The wait for row locks still ends after 50 s, whatever `lock_wait_timeout` is.
 
 **Test.** `DefinitionInterruptionTest.killEndsADropThatWaitsForATransaction`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

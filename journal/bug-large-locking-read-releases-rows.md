@@ -9,3 +9,5 @@
 **Fix.** It tests all accesses of the statement.
 
 **Test.** `QueueWorkerLockTest.restartKeepsLocksThatExceedOneRequest`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** Such a request resets the backoff, and waits for the move or probe that is due.
 
 **Test.** `IdleSessionMoveTest.largeRequestAvoidsASilentNodeAfterIdleMoves`.
+
+**Cost.** Such a request can wait for a move. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

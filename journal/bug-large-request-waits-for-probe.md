@@ -11,3 +11,5 @@ If `chargeMemory` ends that probe after the router has stopped reading from the 
 **Fix.** The request waits only while its channel is failing. It starts when the channel recovers, or when the memory limit ends the probe.
 
 **Test.** `LargeRequestProbeTest`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

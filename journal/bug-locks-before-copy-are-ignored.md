@@ -12,3 +12,5 @@ MySQL 8.4 lets the first transaction finish.
 **Remains.** Nodes of release 0.2.0, and the 17th copy, whose wait for row locks was [undone](bug-primary-key-change-locks-free-rows.md).
 
 **Test.** `lockTablesWaitsForRowLockAfterCopy` and `dropWaitsForRowLockAfterCopy` of `TableCopyLockTest`. `lockExcludesAfterSeventeenCopies` is expected to fail.
+
+**Cost.** These statements also wait for the earlier holders. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

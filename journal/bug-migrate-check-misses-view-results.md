@@ -9,3 +9,5 @@
 **Fix.** `MariaDbDifferences` reports JSON columns, and views with those functions. Comparing results would need all rows of a view's tables, but the scratch database holds one batch at a time in memory.
 
 **Tests.** `MariaDbMigrationCheckTest.onlyDefinitionsThatDifferAreReported`; for the open case, `MigrationKnownIssuesTest.viewWithAnotherResultIsReported`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** `Queries` keeps such bytes, and sends their literal as a hexadecimal one.
 
 **Test.** `MariaDbMigrationCheckTest.onlyDefinitionsThatDifferAreReported`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

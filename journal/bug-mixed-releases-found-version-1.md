@@ -7,3 +7,5 @@
 **Fix.** Both use `Peers.findCommonVersion`, the newest version that every member supports. A cluster of 0.1.0 that is upgraded to a mix therefore reaches version 3 too.
 
 **Test.** `MembershipPlannerTest.clusterMovesToTheNewestVersionThatAllMembersSupport` failed before.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

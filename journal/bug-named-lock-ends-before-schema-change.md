@@ -9,3 +9,5 @@
 **Fix.** The session finishes the change before it ends, unless its node stops. The locks of a node that stops or fails have [their own fix](bug-node-failure-frees-named-lock-during-schema-change.md).
 
 **Test.** `DefinitionInterruptionTest.namedLockOfAClosedConnectionLastsUntilItsChangeEnds`.
+
+**Cost.** The lock lasts until the change ends. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

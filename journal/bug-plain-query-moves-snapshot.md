@@ -9,3 +9,5 @@
 **Fix.** A plain scan with that policy is only uncertified.
 
 **Test.** `QueueWorkerLockTest.plainQueryWithAChoiceOfIndexesKeepsTheSnapshot`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** The logged `sql_mode` has the parser flags of the statement's plan.
 
 **Test.** `BinaryLogTest.replicaAppliesDefinitionsThatWerePreparedInAnotherMode`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

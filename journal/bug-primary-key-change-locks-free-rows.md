@@ -10,3 +10,5 @@ Meanwhile 77 of 183 `SKIP LOCKED` reads of free rows returned nothing, and 61 of
 **Fix.** That wait is undone. It gave wrong answers without an error for as long as any row was locked. The bug that it fixed affects only the transactions that are open at the publication, and ends with 1213.
 
 **Test.** `TableCopyLockTest.changeOfPrimaryKeyLocksNoFreeRow`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@ MySQL 8.4 has no deadlock. Under load, first reads deadlocked 14 times for 4,127
 **Fix.** The wait for an insert releases the statement's [provisional locks](bug-later-queue-read-deadlocks.md).
 
 **Test.** `QueueWorkerLockTest.inserterLocksTheFinishedJobOfAWaitingQueueRead`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

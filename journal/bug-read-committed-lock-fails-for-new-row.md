@@ -12,3 +12,5 @@
 which the [isolation levels](../docs/guarantees.md#isolation-levels) exclude, and omitting it misses an acknowledged commit.
 
 **Test.** `QueueWorkerLockTest.skipLockedReturnsAJobThatWasAbsentAtAnEarlierRead`, and the expected failure `LockConflictKnownIssuesTest.readCommittedLocksARowThatWasAbsentAtAnEarlierRead`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** A rollback removes the claims of the inserts that it undoes.
 
 **Test.** `UncommittedInsertTest.readCommittedIgnoresARowThatWasRejectedAsADuplicate` failed before.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

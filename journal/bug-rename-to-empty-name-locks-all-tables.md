@@ -9,3 +9,5 @@
 **Fix.** The name is validated first.
 
 **Test.** `LockedRenameTest.renameToAnEmptyNameDoesNotLockAllTables`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -7,3 +7,5 @@
 **Fix.** It [keeps its session while it votes](bug-replacing-sole-member-stops-service.md).
 
 **Test.** `SimulatedRemovalTest.memberThatRebootsDuringItsReplacementRegainsItsVote` failed with `Progress`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

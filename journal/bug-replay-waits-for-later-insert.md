@@ -9,3 +9,5 @@
 **Fix.** Every replay ignores them.
 
 **Test.** `UncommittedInsertTest.replayDoesNotWaitForALaterInsert` failed before.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** Both statements call `TableAlteration.rejectImplicitZeroDates`. No format changes.
 
 **Test.** `WriteDifferentialTest.addedColumnOfATemporaryTableRefusesTheZeroDate`.
+
+**Cost.** These statements now fail, as in MySQL. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** Such text is reported as invalid. Outside strict mode it becomes midnight with a warning.
 
 **Test.** `LoadDataComparisonTest.longTimeWithAnExponentIsLoadedAndInsertedAsInMySql`.
+
+**Cost.** Such text now fails in strict mode, as in MySQL. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@ Savepoint names are compared in lower case instead of by a collation.
 **Fix.** `AND CHAIN` releases table locks, `LOCK TABLES` begins a transaction without autocommit, and savepoint names are compared by `utf8mb3_general_ci`.
 
 **Test.** `TransactionComparisonTest`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

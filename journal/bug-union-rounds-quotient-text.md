@@ -12,3 +12,5 @@
 It also keeps the digits of a quotient that `HAVING` or `ORDER BY` uses, or that becomes a binary string. It gives `1.1000000238` for the FLOAT 1.1, `2.5` for a `DOUBLE(6, 2)` and `0` for the YEAR 0.
 
 **Tests.** `QueryComparisonTest.quotientInAUnionWithTextKeepsItsDigits` and, for the open cases, `SqlKnownIssuesTest.computedZeroInAUnionWithTextHasNoFraction` and `numberInAUnionWithTextHasTheDigitsOfMySql`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** `SetRelation.convertValue` keeps the format for a `TEXT` or `BLOB`, as it did before.
 
 **Test.** `QueryComparisonTest.columnInAUnionKeepsItsDisplayFormatOnlyInALargeObject`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

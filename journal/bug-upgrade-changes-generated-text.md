@@ -12,3 +12,5 @@ update of another column removed the zeros. `BIT` columns and virtual columns di
 That left `generated_text_keeps_display_format`: MySQL stores `65`. [A version in each column's definition](bug-upgrade-changes-generated-time.md) has fixed it.
 
 **Tests.** `GeneratedTextTest`.
+
+**Cost.** Those columns keep release 0.2.0's text instead of MySQL's. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

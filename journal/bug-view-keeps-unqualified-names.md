@@ -12,3 +12,5 @@ A referenced item with [a long label](bug-long-view-label-stops-replica.md) is n
 The comparison with MySQL also showed that a subquery of `HAVING` without groups must see a column before an alias of its name, which it now does.
 
 **Test.** `NameResolutionComparisonTest.addedColumnDoesNotChangeAView`.
+
+**Cost.** `SHOW CREATE VIEW` shows the rewritten text. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@ Transactions of one row got it 3 times in 491, beside 17 copies.
 **Fix.** A statement releases its [provisional locks](bug-later-queue-read-deadlocks.md) when it finds its definitions outdated.
 
 **Test.** `TableCopyLockTest.writeQueuedAcrossCopyDoesNotDeadlock`.
+
+**Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

@@ -10,3 +10,5 @@ and commits to the old table. MySQL writes to the new table, or gives 1146. `REA
 **Fix.** A write certifies all its descriptors, and [validates them before it answers](bug-earlier-snapshot-locks-replaced-table.md).
 
 **Test.** `WriteSourceTest.writeThroughAReplacedViewReachesItsNewTable`.
+
+**Cost.** A write certifies more descriptors. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).
