@@ -12,10 +12,14 @@
 conflicts only with the parent lock of `FOR UPDATE` and `DELETE`. A waiter holds no part of a parent lock, so the child's writer can still update the parent.
 Certification rejects a child whose parent has such a lock, which covers autocommit statements.
 
-**Remains.** A transaction that has updated the parent first. An `UPDATE` that waited for children would [deadlock two sales](bug-write-omits-parent-and-index-locks.md) that each insert a booking and then
+**Third fix.** A transaction that had updated the parent first still deleted a child that its count had missed. `CascadeGuard` makes that cascade a conflict, so the replay gives 1213 if
+a response differs. If the update is older than the certification window, any cascade is a conflict once the transaction has written a row with an uncommitted child.
+That does not cover an autocommit child whose node had not yet applied the update's lock.
+
+**Remains.** The count of a transaction that has updated the parent first. An `UPDATE` that waited for children would [deadlock two sales](bug-write-omits-parent-and-index-locks.md) that each insert a booking and then
 decrement its event. A wait at the later `FOR UPDATE` would deadlock with one such sale, which InnoDB does not.
 
-**Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent` and `ParentLockTest`, whose expected failure shows the rest.
+**Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent`, `UpdatedParentDeletionTest` and `ParentLockTest`, whose expected failure shows the rest.
 
 **Cost.** As in MySQL, the insert waits for an open `UPDATE` of its parent, unless that is a guarded delta, and two transactions that insert a child and then lock its parent deadlock.
-A request has one more lock for each parent, but there is no further round.
+A request has one more lock for each parent, but there is no further round. Each write in a transaction searches the lock table once more.
