@@ -306,7 +306,8 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         checkCertifiable(mode, waitPolicy);
-        if (updateLocksAllowed && mode == LockMode.PLAIN) {
+        // A read that is not recorded cannot conflict, so it needs no update lock.
+        if (updateLocksAllowed && mode == LockMode.PLAIN && getAccessKind(mode) != null) {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
         }
         if (mode == LockMode.CERTIFIED_AFTER_INSERTS) {

@@ -31,9 +31,18 @@ class ContentionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "update_lock_fails_other_statements", message = "the free rows.*\\[\"1\"\\]")
     void plainReadAtReadCommittedHidesNoRow() {
-        String read = "SET transaction_isolation = 'READ-COMMITTED'; BEGIN; SELECT sold FROM shop.event WHERE id = 2";
+        assertPlainReadHidesNoRow("READ-COMMITTED");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "update_lock_fails_other_statements", message = "the free rows.*\\[\"1\"\\]")
+    void plainReadAtRepeatableReadHidesNoRow() {
+        assertPlainReadHidesNoRow("REPEATABLE-READ");
+    }
+
+    private void assertPlainReadHidesNoRow(String level) {
+        String read = "SET transaction_isolation = '" + level + "'; BEGIN; SELECT sold FROM shop.event WHERE id = 2";
         createContention(read + "; UPDATE shop.event SET sold = ABS(sold) + 1 WHERE id = 2; COMMIT");
         SimulatedConnection buyer = cluster.openConnection(0);
         cluster.executeScript(cluster.openConnection(0), read);
