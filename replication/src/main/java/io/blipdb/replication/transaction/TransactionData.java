@@ -152,7 +152,8 @@ final class TransactionData implements TransactionLocks.Statement {
     private void guardCascade(byte[] key) {
         cascadeGuard.checkDeletion(key, services.appliedState().getWindow());
         if (getTable().findWrite(key, statementStartWriteCount) != null) {
-            cascadeGuard.recordParentDeletion(key, getTable(), snapshot.getCurrent().getSeqno());
+            cascadeGuard.recordParentDeletion(
+                    key, getTable(), snapshot.getCurrent().getSeqno());
         }
     }
 
@@ -408,7 +409,8 @@ final class TransactionData implements TransactionLocks.Statement {
     @CanIgnoreReturnValue
     private Access addWrite(
             TableEntry entry, AccessKind kind, long columnMask, byte @Nullable [] value, @Nullable GuardedDelta delta) {
-        cascadeGuard.recordWrite(getWriteCount(), snapshot.isPresent() ? snapshot.getCurrent().getSeqno() : 0);
+        cascadeGuard.recordWrite(
+                getWriteCount(), snapshot.isPresent() ? snapshot.getCurrent().getSeqno() : 0);
         Access access = getTable().addWrite(entry, kind, columnMask, value, delta);
         services.resources().getLimits().checkWritesetSize(getTable().getEncodedBytes(), 0);
         reserveMemory();
