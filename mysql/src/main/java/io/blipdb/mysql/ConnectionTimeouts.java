@@ -29,7 +29,7 @@ final class ConnectionTimeouts {
     }
 
     void countSecond() {
-        boolean isWaitingForClient = !transport.isWritable() || connection.isWaitingForInput();
+        boolean isWaitingForClient = transport.isOutputStalled() || connection.isWaitingForInput();
         inactiveSeconds = isWaitingForClient ? inactiveSeconds + 1 : 0;
         unauthenticatedSeconds = connection.isAuthenticated() ? 0 : unauthenticatedSeconds + 1;
         if (isTimedOut()) {
@@ -38,7 +38,7 @@ final class ConnectionTimeouts {
     }
 
     private boolean isTimedOut() {
-        if (!transport.isWritable()) {
+        if (transport.isOutputStalled()) {
             return inactiveSeconds > session.getVariables().getInteger(SystemVariable.NET_WRITE_TIMEOUT);
         }
         if (!connection.isWaitingForInput()) {

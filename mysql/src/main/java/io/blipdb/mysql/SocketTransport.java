@@ -72,9 +72,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     @Override
     public void setReading(boolean isReading) {
-        if (channel.config().isAutoRead() != isReading) {
-            channel.config().setAutoRead(isReading);
-        }
+        SqlSockets.setReading(channel, isReading);
     }
 
     @Override

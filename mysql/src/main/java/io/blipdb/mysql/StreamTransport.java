@@ -65,6 +65,7 @@ final class StreamTransport implements Transport {
     private boolean isCloseDeferred;
     private boolean isEnded;
     private boolean isMoving;
+    private boolean isStalledAtRouter;
 
     /** Whether the session was movable before the latest response, which the router may not have received. */
     private boolean wasMovable;
@@ -139,6 +140,10 @@ final class StreamTransport implements Transport {
             }
             case CREDIT -> {
                 output.addCredit(body.readInt());
+                if (body.isReadable()) {
+                    isStalledAtRouter = body.readBoolean();
+                    connection.recordInputActivity();
+                }
                 continueOutput();
             }
             case PROMOTE -> {
@@ -212,6 +217,11 @@ final class StreamTransport implements Transport {
     @Override
     public boolean isWritable() {
         return output.isEmpty();
+    }
+
+    @Override
+    public boolean isOutputStalled() {
+        return isStalledAtRouter || !isWritable();
     }
 
     @Override

@@ -29,6 +29,11 @@ interface Transport {
     /** Returns whether the client has read enough of the earlier output for another request to start. */
     boolean isWritable();
 
+    /** Returns whether the connection waits for the client to read, so that net_write_timeout applies. */
+    default boolean isOutputStalled() {
+        return !isWritable();
+    }
+
     /** Stops or resumes the delivery of input. */
     void setReading(boolean isReading);
 

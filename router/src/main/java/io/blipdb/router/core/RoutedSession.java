@@ -61,6 +61,9 @@ public final class RoutedSession {
     private long waitStartNanos;
     private boolean isAwaitingFence;
 
+    /** Whether {@code stream} was told that unread output delays the next request. */
+    private boolean isStallReported;
+
     /**
      * Each move starts the request and the replay again. Without a backoff, short pauses could starve the request, and
      * the replays of many idle sessions could make each new node lag in turn.
@@ -249,8 +252,12 @@ public final class RoutedSession {
 
     /** Passes on as much input as the node has asked for. */
     void forwardInput() {
-        if (phase == Phase.IDLE && stream != null && client.getPendingBytes() < FrameSink.MAX_CHUNK_BYTES) {
-            startRequest(stream);
+        if (phase == Phase.IDLE && stream != null) {
+            boolean isOutputFull = client.getPendingBytes() >= FrameSink.MAX_CHUNK_BYTES;
+            reportStall(stream, isOutputFull && !input.isEmpty());
+            if (!isOutputFull) {
+                startRequest(stream);
+            }
         }
         Stream current = stream;
         if (phase == Phase.PINNED && current != null) {
@@ -282,6 +289,7 @@ public final class RoutedSession {
         stream = opened;
         responseCount = 0;
         uncreditedBytes = 0;
+        isStallReported = false;
         if (login != null) {
             byte[] ticket = login.getTicket();
             input.prependBytes(login.rewind());
@@ -446,6 +454,14 @@ public final class RoutedSession {
         if (stream != null && creditBytes > 0 && client.getPendingBytes() == 0) {
             uncreditedBytes = 0;
             stream.sendFrame(FrameType.CREDIT, body -> body.writeInt(creditBytes));
+        }
+    }
+
+    /** The node applies net_write_timeout during a stall, although it has sent every response. */
+    private void reportStall(Stream current, boolean isStalled) {
+        if (isStalled != isStallReported) {
+            isStallReported = isStalled;
+            current.sendFrame(FrameType.CREDIT, body -> body.writeInt(0).writeBoolean(isStalled));
         }
     }
 

@@ -61,9 +61,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
 
     @Override
     public void setReading(boolean isReading) {
-        if (channel.config().isAutoRead() != isReading) {
-            channel.config().setAutoRead(isReading);
-        }
+        SqlSockets.setReading(channel, isReading);
     }
 
     @Override

@@ -29,6 +29,9 @@ public final class SqlSockets {
     /** Otherwise the kernel takes up to 4 MiB of a result for each client that does not read it. */
     private static final Long MAX_UNSENT_BYTES = 128L << 10;
 
+    /** Selects net.ipv4.tcp_notsent_lowat, which is unlimited by default. */
+    private static final Long SYSTEM_DEFAULT_UNSENT_BYTES = 0L;
+
     public static final int LINGER_SECONDS = 2;
 
     private SqlSockets() {}
@@ -73,6 +76,20 @@ public final class SqlSockets {
                     binding.cause());
         }
         return binding.channel();
+    }
+
+    /**
+     * Stops or resumes the input of {@code channel}. While it is stopped, the output can fill the kernel's whole send
+     * buffer, as in MySQL: a client that is blocked in writing a batch reads no response.
+     */
+    public static void setReading(SocketChannel channel, boolean isReading) {
+        if (channel.config().isAutoRead() == isReading) {
+            return;
+        }
+        if (Epoll.isAvailable() && channel.isOpen()) {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, isReading ? MAX_UNSENT_BYTES : SYSTEM_DEFAULT_UNSENT_BYTES);
+        }
+        channel.config().setAutoRead(isReading);
     }
 
     /**

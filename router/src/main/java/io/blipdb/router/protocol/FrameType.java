@@ -13,7 +13,10 @@ public enum FrameType {
     INPUT,
     /** To the node: the session stays until its request ends. */
     PINNED,
-    /** To the node: the client has taken this many bytes of {@link #OUTPUT}. */
+    /**
+     * To the node: the client has taken this many bytes of {@link #OUTPUT}. Releases after 0.2.0 may add whether unread
+     * output delays the client's next request.
+     */
     CREDIT,
     /** To the node: the session has left for another stream. */
     ABANDON,

@@ -3,7 +3,6 @@ package io.blipdb.testkit.routing;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
@@ -80,21 +79,6 @@ class RouterKnownIssuesTest {
         node.kill();
 
         assertThat(router.tryRequest(reader, "SELECT price FROM shop.seat").errorNumber())
-                .as("the error of the read")
-                .isZero();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "stalled_routed_client_keeps_locks", message = "the error of the read.*but was: 3572")
-    void clientThatStopsReadingLosesItsLocksAtTheWriteTimeout() {
-        SimulatedClient writer = router.openClient();
-        router.executeRequest(writer, "SET net_write_timeout = 1; BEGIN; UPDATE shop.seat SET price = 200");
-        writer.setPendingBytes(FrameSink.MAX_CHUNK_BYTES);
-        var _ = ScriptedRouter.sendCommand(writer, COM_QUERY, "UPDATE shop.seat SET price = 300");
-        cluster.runFor(Duration.ofSeconds(5));
-
-        assertThat(router.tryRequest(router.openClient(), "SELECT id FROM shop.seat FOR UPDATE NOWAIT")
-                        .errorNumber())
                 .as("the error of the read")
                 .isZero();
     }

@@ -87,6 +87,9 @@ final class SimulatedClient implements ClientLink {
     /** Reports {@code pendingBytes} of output that the client's socket has not accepted. */
     void setPendingBytes(long pendingBytes) {
         this.pendingBytes = pendingBytes;
+        if (pendingBytes == 0) {
+            router.getThread().execute(() -> requireNonNull(session).onOutputDrained());
+        }
     }
 
     void disconnect() {

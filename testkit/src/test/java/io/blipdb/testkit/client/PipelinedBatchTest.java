@@ -2,7 +2,6 @@ package io.blipdb.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -11,13 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Open bugs in which a stock client fails without any fault. */
+/** MariaDB Connector/J sends a whole batch before it reads a response. */
 @ExtendWith(SharedCluster.class)
 @Timeout(300)
-class ClientKnownIssuesTest {
+class PipelinedBatchTest {
     /** The 120 MB of requests exceed all socket buffers. The 1.6 MB of responses fit into a default send buffer. */
     @Test
-    @ExpectedFailure(issue = "pipelined_batch_hangs", message = "the pipelined batch.*BatchUpdateException")
     void batchThatIsSentBeforeAnyResponseIsReadCompletes(ClientDatabase database) throws SQLException {
         database.execute("CREATE TABLE ticket (id INT PRIMARY KEY, note TEXT); INSERT INTO ticket VALUES (1, '')");
         String note = "x".repeat(4000);
