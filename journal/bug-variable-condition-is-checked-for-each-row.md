@@ -12,6 +12,7 @@ In some plans MySQL collects the rows, or materializes the subquery, before the 
 
 **Fix.** A single-table `UPDATE` that assigns a variable selects all rows first if it has `ORDER BY`, or changes the primary key or the first index that its condition restricts.
 An uncorrelated `IN` or `EXISTS` that MySQL converts to a semijoin runs once. So does a condition that only assigns a constant, such as `0 = (@n := 0)`.
+In a correlated semijoin, a condition that reads an assigned variable and no column runs once.
 A derived table makes a variable vary only if the statement assigns that variable.
 
 **Tests.** `QueryComparisonTest.conditionOnAVariableSelectsTheRowsThatMySqlSelects` and `semiJoinReadsAVariableBeforeItsFirstAssignment`.
@@ -19,4 +20,6 @@ A derived table makes a variable vary only if the statement assigns that variabl
 **Cost.** Such an `UPDATE` buffers its rows once more; not measured.
 
 What remains is the [known issue](../README.md#known-issues) `variable_condition_is_checked_for_each_row`. There the order of evaluation follows MySQL's choice of temporary tables
-and semijoin strategies, and no fix was tried.
+and semijoin strategies. A comparison of 80 correlated `EXISTS` and `NOT EXISTS` queries with MySQL 8.4 had 31 differences before the rule for correlated semijoins, and 23 after it.
+Reading the variable once everywhere was rejected: MySQL reads it once in `@n + e.id < 5`, but for each row in the index lookup `o.id = @n + 1`.
+With `WHERE @n < 2`, MySQL returns two groups of an unindexed column, and three of an indexed copy of that column. No code was changed for groups, `DISTINCT` and windows.

@@ -87,7 +87,10 @@ public final class SqlSockets {
             return;
         }
         if (Epoll.isAvailable() && channel.isOpen()) {
-            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, isReading ? MAX_UNSENT_BYTES : SYSTEM_DEFAULT_UNSENT_BYTES);
+            channel.config()
+                    .setOption(
+                            EpollChannelOption.TCP_NOTSENT_LOWAT,
+                            isReading ? MAX_UNSENT_BYTES : SYSTEM_DEFAULT_UNSENT_BYTES);
         }
         channel.config().setAutoRead(isReading);
     }

@@ -54,7 +54,7 @@ public final class CaseSelection implements Expression {
         return new CaseSelection(target, conditions, results);
     }
 
-    boolean hasPlaceholderResult() {
+    public boolean hasPlaceholderResult() {
         return results.stream()
                 .anyMatch(result -> (result instanceof ParameterValue parameter && parameter.isPlaceholder())
                         || (result instanceof CaseSelection nested && nested.hasPlaceholderResult()));

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A parameter value whose conversion to {@code type} needs the executing statement, for its warnings or settings.
  *
- * @param original the number or string from which a date or time is converted
+ * @param original the number or string from which a date or time is converted; a date without a time is YYYYMMDD
  * @param isValid whether {@code original} is a valid value of {@code type}
  */
 public record DeferredValue(

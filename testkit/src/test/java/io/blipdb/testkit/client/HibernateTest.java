@@ -1,8 +1,10 @@
 package io.blipdb.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import jakarta.persistence.CascadeType;
 import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.UUID;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
+import org.hibernate.dialect.DatabaseVersion;
+import org.hibernate.dialect.MariaDBDialect;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -58,6 +62,13 @@ class HibernateTest {
         Instant createdAt = Instant.parse("2024-02-29T01:02:03.456789Z");
     }
 
+    @Entity(name = "Payment")
+    static class Payment {
+        @Id
+        @GeneratedValue
+        Long id;
+    }
+
     @Test
     void schemaAndEntitiesFromOneNodeAreValidOnAnother(ClientDatabase database) throws Exception {
         try (SessionFactory writer = createFactory(database, 0, "create-only");
@@ -89,6 +100,23 @@ class HibernateTest {
         createFactory(database, 0, "update").close();
     }
 
+    @Test
+    @ExpectedFailure(issue = "sequence_is_listed_as_table", message = "the validation.*missing sequence")
+    void mariaDbDialectValidatesItsSequence(ClientDatabase database) {
+        runMariaDbSchemaAction(database, "create-only");
+
+        assertThatCode(() -> runMariaDbSchemaAction(database, "validate"))
+                .as("the validation")
+                .doesNotThrowAnyException();
+    }
+
+    private static void runMariaDbSchemaAction(ClientDatabase database, String schemaAction) {
+        Configuration configuration =
+                createConfiguration(database, 0, schemaAction).addAnnotatedClass(Payment.class);
+        configuration.getProperties().put("hibernate.dialect", new MariaDBDialect(DatabaseVersion.make(10, 11)));
+        configuration.buildSessionFactory().close();
+    }
+
     private static Customer createCustomer() {
         Customer customer = new Customer();
         customer.email = "buyer@example.com";
@@ -102,12 +130,16 @@ class HibernateTest {
     }
 
     private static SessionFactory createFactory(ClientDatabase database, int nodeIndex, String schemaAction) {
-        return new Configuration()
+        return createConfiguration(database, nodeIndex, schemaAction)
                 .addAnnotatedClasses(Customer.class, Booking.class)
+                .buildSessionFactory();
+    }
+
+    private static Configuration createConfiguration(ClientDatabase database, int nodeIndex, String schemaAction) {
+        return new Configuration()
                 .setJdbcUrl(database.getUrl("mysql", nodeIndex))
                 .setCredentials("root", database.getPassword())
                 .setProperty("hibernate.hbm2ddl.auto", schemaAction)
-                .setProperty("hibernate.hbm2ddl.halt_on_error", true)
-                .buildSessionFactory();
+                .setProperty("hibernate.hbm2ddl.halt_on_error", true);
     }
 }

@@ -213,4 +213,16 @@ class ParameterComparisonTest {
                 EXECUTE query USING @value;
                 SELECT HEX(CONCAT(note, content)) FROM seat""".formatted(assignment));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"5", "101", "10105", "240105", "20240105", "'2024-01-05'"})
+    void dateParameterOfAConditionalIsReadAsTheNumberOfMySql(String value) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, sold_on DATE, sold_at DATETIME);
+                INSERT INTO sale VALUES (1, '2024-01-01', '2024-01-01 10:00:00'), (2, '2024-01-01', '2024-01-01 10:00:00');
+                PREPARE query FROM 'SELECT ROUND(IF(id = 1, ?, sold_on)), IF(id = 1, ?, sold_at) = 20240105,
+                    IF(id = 1, ?, sold_at) BETWEEN 1 AND 20240106 FROM sale ORDER BY id';
+                SET @value = %s;
+                EXECUTE query USING @value, @value, @value""".formatted(value));
+    }
 }

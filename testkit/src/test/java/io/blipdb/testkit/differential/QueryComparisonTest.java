@@ -147,6 +147,8 @@ class QueryComparisonTest {
                 "UPDATE entry SET event_id = (@n := @n + 20) WHERE @n = 0 AND event_id = 3",
                 "UPDATE entry SET event_id = (@n := @n + 20) WHERE @n = 0",
                 "UPDATE entry SET event_id = (@n := @n + 1) WHERE 0 = (@n := 0); SELECT SUM(event_id) FROM entry",
+                "SELECT @n := @n + 1 FROM event WHERE EXISTS (SELECT 1 FROM event other WHERE other.id = event.id AND @n < 2)",
+                "SELECT @n := @n + 1 FROM event WHERE EXISTS (SELECT 1 FROM entry WHERE entry.event_id = event.id AND @n < 2)",
                 "SELECT COUNT(*) FROM event, (SELECT RAND()) sample WHERE @n = 1 AND EXP(id + 1000) > 0"
             })
     void conditionOnAVariableSelectsTheRowsThatMySqlSelects(String statement) throws Exception {

@@ -36,6 +36,7 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "SELECT DAY(LAST_DAY('0000-02-01'))",
+                "CREATE TABLE sale (sold_at DATETIME, KEY (sold_at)); INSERT INTO sale VALUES ('2027-01-02 03:04:03'); SELECT COUNT(*) FROM sale WHERE sold_at = '2027-01-02 03:04:02.6'",
                 "SELECT _rowid FROM event WHERE id = 1",
                 "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
                 "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
@@ -172,7 +173,7 @@ class SqlKnownIssuesTest {
                 "SELECT DISTINCT id DIV 5, @n := 1 FROM event WHERE @n = 0",
                 "SELECT @n := @n + 1 FROM event WHERE @n < 2 GROUP BY id",
                 "SELECT @n := @n + 1, ROW_NUMBER() OVER () FROM event WHERE @n < 2",
-                "SELECT @n := @n + 1 FROM event WHERE EXISTS (SELECT 1 FROM event other WHERE other.id = event.id AND @n < 2)"
+                "SELECT @n := @n + 1 FROM event WHERE EXISTS (SELECT 1 FROM event other WHERE other.id = event.id AND @n + other.id < 5)"
             })
     @ExpectedFailure(issue = "variable_condition_is_checked_for_each_row", message = "MySQL: (?!error).*, BlipDB: ")
     void conditionOnAVariableSelectsTheRowsThatMySqlSelects(String statement) throws Exception {
@@ -212,8 +213,8 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "SET @value = 20240105; PREPARE query FROM 'SELECT COALESCE(?, TIMESTAMP(''2024-01-01'', sold_at)) = 20240105 FROM sale'",
-                "SET @value = 240105; PREPARE query FROM 'SELECT ROUND(IF(id = 1, ?, DATE(sold_at))) = 20240105 FROM sale'",
-                "SET @value = 20240105; PREPARE query FROM 'SELECT IF(id = 1, ?, sold_at) BETWEEN 1 AND 20240106 FROM sale'"
+                "SET @value = 240105101112; PREPARE query FROM 'SELECT IF(id = 1, ?, DATE(sold_at)) + 0 = 20240105101112 FROM sale'",
+                "SET @value = 20240105; PREPARE query FROM 'SELECT IF(id = 1, ?, sold_at) IN (5, 20240105) FROM sale'"
             })
     @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[1], BlipDB: \\[(0|null)]")
     void parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader(String preparation) throws Exception {

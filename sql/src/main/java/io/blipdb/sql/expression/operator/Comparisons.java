@@ -3,6 +3,7 @@ package io.blipdb.sql.expression.operator;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
@@ -93,6 +94,12 @@ public final class Comparisons {
         // One numeric limit makes both comparisons of a string numeric.
         boolean isNumeric = operand.type().isString()
                 && (low.type().isNumeric() || high.type().isNumeric());
+        // A placeholder that is compared as a number need not be a valid date or time.
+        isNumeric |= operand instanceof CaseSelection selection
+                && selection.type().isTemporal()
+                && selection.hasPlaceholderResult()
+                && Coercions.getComparisonType(operand, low).isNumeric()
+                && Coercions.getComparisonType(operand, high).isNumeric();
         return CachedValue.shareOperand(
                 isNumeric
                         ? Coercions.coerceTo(operand, SqlType.DOUBLE)

@@ -112,6 +112,15 @@ class BlockScope implements Scope {
                                         .anyMatch(table -> (table.getDependencies() & Dependencies.VOLATILE) != 0)));
     }
 
+    /** Returns whether this block is a semijoin, and {@code node} a user variable that its outer block assigns. */
+    final boolean isSemiJoinVariable(ExpressionNode node) {
+        BlockScope outer = environment.outerScope();
+        return node instanceof ExpressionNode.UserVariable(String name)
+                && outer != null
+                && outer.subqueries.isBindingSemiJoin()
+                && outer.assignedVariables.get().contains(name);
+    }
+
     final boolean isInView() {
         return definingView != null;
     }

@@ -102,7 +102,7 @@ final class ConditionBinder {
     private Conjunct bindConjunct(ExpressionNode node) {
         scope.getSubqueryBinder().recordConjunct(node);
         Conjunct.Operand condition = scope.bindOperand(node);
-        if (isConstantInitialization(node)) {
+        if (isConstantInitialization(node) || isSemiJoinGuard(node, condition)) {
             Expression value = new UncorrelatedValue(
                     condition.expression(), scope.getState().allocateSlot());
             return new Conjunct(value, Dependencies.NONE, Restriction.NONE, null, false);
@@ -137,6 +137,13 @@ final class ConditionBinder {
                 restriction,
                 equality,
                 isEquivalent(node, restriction));
+    }
+
+    /** Returns whether {@code condition} of a semijoin reads variables of the outer block, and no row. MySQL evaluates it once. */
+    private boolean isSemiJoinGuard(ExpressionNode node, Conjunct.Operand condition) {
+        return condition.dependencies() == Dependencies.NONE
+                && ExpressionNodes.containsMatch(node, scope::isSemiJoinVariable)
+                && !ExpressionNodes.containsMatch(node, scope::isChangingVariable);
     }
 
     /** Returns whether {@code node} only assigns and compares constants, like {@code 0 = (@n := 0)}. MySQL evaluates it once. */

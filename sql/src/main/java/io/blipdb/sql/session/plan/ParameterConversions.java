@@ -20,6 +20,7 @@ import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.IrregularDate;
 import io.blipdb.sql.type.convert.NumericPrefix;
+import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.convert.TextFormat;
 import io.blipdb.sql.type.json.JsonReader;
@@ -151,11 +152,24 @@ final class ParameterConversions {
             return number;
         }
         SqlType source = Values.inferType(number, Collation.BINARY);
+        String text = type.hasDate() && Double.isFinite(number.doubleValue())
+                ? TemporalConversions.formatNumericDate(new BigDecimal(number.toString()))
+                : TextFormat.formatValue(source, number, ZoneOffset.UTC);
         return new DeferredValue(
                 target,
                 context -> Conversions.convert(number, source, target, context),
-                number,
-                isValidTemporal(TextFormat.formatValue(source, number, ZoneOffset.UTC), type));
+                normalizeDate(number, text, type),
+                isValidTemporal(text, type));
+    }
+
+    /** Returns {@code original}, or the number YYYYMMDD if {@code type} has a date and {@code text} is one without a time. */
+    private static Object normalizeDate(Object original, String text, SqlType type) {
+        TemporalParser.Result<LocalDateTime> parsed = type.hasDate() ? TemporalParser.parseDateTime(text) : null;
+        if (parsed == null || parsed.hasTime() || parsed.isTruncated()) {
+            return original;
+        }
+        LocalDateTime date = parsed.value();
+        return date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth();
     }
 
     /** An unsigned integer above 2^63 - 1 arrives as a decimal too. As a row count it means all rows. */
@@ -240,7 +254,7 @@ final class ParameterConversions {
         return new DeferredValue(
                 target,
                 context -> Conversions.convert(text, SqlType.LONGTEXT, target, context),
-                text,
+                normalizeDate(text, text, type),
                 !type.isTemporal() || isValidTemporal(text, type));
     }
 

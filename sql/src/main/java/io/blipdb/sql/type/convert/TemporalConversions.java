@@ -181,7 +181,7 @@ public final class TemporalConversions {
     }
 
     /** Restores the leading zeros that a date loses as a number. */
-    private static String formatNumericDate(BigDecimal number) {
+    public static String formatNumericDate(BigDecimal number) {
         String digits = number.toBigInteger().toString();
         if (digits.length() < "MDD".length() && !digits.equals("0")) {
             return "";
