@@ -2,10 +2,12 @@ package io.blipdb.sql.binder;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Casts;
+import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -39,7 +42,15 @@ public final class JsonTextOperands {
         return isJsonTextType(column.type())
                 && table.getChecks().stream()
                         .anyMatch(check ->
-                                check.enforced() && column.name().equalsIgnoreCase(check.findJsonColumnName()));
+                                isCheckOfJsonType(check) && column.name().equalsIgnoreCase(check.findJsonColumnName()));
+    }
+
+    /** Requires MariaDB's spelling and the name of a column's check. A check of an earlier release keeps MySQL's meaning. */
+    static boolean isCheckOfJsonType(CheckConstraint check) {
+        return check.enforced()
+                && check.explicitlyNamed() != null
+                && check.expression().contains("json_valid(`")
+                && (check.name().contains("_chk_") || check.name().startsWith(SourceDialect.COLUMN_CHECK_PREFIX));
     }
 
     /** Returns whether a value of {@code type} can be JSON text. */
@@ -49,16 +60,32 @@ public final class JsonTextOperands {
 
     /** Returns whether {@code node}, which is already bound, passes on the value of a column with JSON text. */
     public boolean isJsonText(ExpressionNode node) {
+        return isJsonText(node, false);
+    }
+
+    /** An aggregate's operand is not bound again, because its columns would count as nonaggregated. */
+    private boolean isJsonText(ExpressionNode node, boolean isInAggregate) {
+        boolean areResultsAggregated = isInAggregate || node instanceof ExpressionNode.AggregateCall;
         List<ExpressionNode> results = listResults(node);
         if (results.isEmpty()) {
             return scope.isJsonText(node);
         }
-        List<ExpressionNode> otherResults =
-                results.stream().filter(result -> !isJsonText(result)).toList();
+        List<ExpressionNode> otherResults = results.stream()
+                .filter(result -> !isJsonText(result, areResultsAggregated))
+                .toList();
         return otherResults.size() < results.size()
                 && otherResults.stream()
-                        .allMatch(result -> result.equals(ExpressionNode.Literal.NULL)
-                                || binder.bind(result).type().kind() == TypeKind.JSON);
+                        .allMatch(result -> isDocumentOrNull(result, Set.of())
+                                || (!areResultsAggregated
+                                        && binder.bind(result).type().kind() == TypeKind.JSON));
+    }
+
+    /** Returns whether {@code node}, which is already bound, is a call that nests JSON text. */
+    public boolean nestsJsonText(ExpressionNode node) {
+        return node instanceof ExpressionNode.FunctionCall call
+                && IntStream.range(0, call.arguments().size())
+                        .anyMatch(index -> nestsArgument(call.name(), index)
+                                && isJsonText(call.arguments().get(index)));
     }
 
     /** Returns {@code arguments}, the bound {@code nodes}, with a cast to JSON for JSON text that the function nests. */

@@ -13,11 +13,13 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
 import io.blipdb.sql.parser.tree.TableElement.IndexDefinition;
@@ -66,6 +68,10 @@ final class DefinitionCheck {
             check.checkForeignKeys(alter);
             check.replicatedValues.checkMembers();
             if (check.hasRow(_ -> true)) {
+                if (definition.isAlterIgnore() && check.mayRejectRowsByExpression()) {
+                    throw SqlException.unsupported(
+                            "ALTER IGNORE that evaluates a check or a virtual column, and may have deleted rows by MariaDB's rules");
+                }
                 actions.forEach(check::checkValues);
                 var expressions = new ReplicatedExpressions(
                         table,
@@ -86,6 +92,24 @@ final class DefinitionCheck {
                         ? conditional.actions().stream()
                         : Stream.of(action))
                 .toList();
+    }
+
+    private boolean mayRejectRowsByExpression() {
+        return table.getColumns().stream()
+                        .anyMatch(column -> column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL)
+                || actions.stream().anyMatch(action -> switch (action) {
+                    case AlterAction.AddConstraint(CheckDefinition _) -> true;
+                    case AlterAction.AddColumn add -> isVirtual(add.column());
+                    case AlterAction.ChangeColumn change ->
+                        isVirtual(change.column()) || !table.getDeclaredChecks().isEmpty();
+                    case AlterAction.ConvertCharacterSet _ ->
+                        !table.getDeclaredChecks().isEmpty();
+                    default -> false;
+                });
+    }
+
+    private static boolean isVirtual(ColumnDefinition column) {
+        return column.generatedAs() != null && !column.stored();
     }
 
     private void checkForeignKeys(SchemaStatement.AlterTable alter) {

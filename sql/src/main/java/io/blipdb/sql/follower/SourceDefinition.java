@@ -99,6 +99,10 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                 && createDialect(event).isConditionalAlteration(event.text());
     }
 
+    boolean isAlterIgnore() {
+        return createDialect(event).isAlterIgnore(event.text());
+    }
+
     QualifiedName resolveTable(TableName name) {
         return new NameResolver(Strings.emptyToNull(event.database())).resolveTable(name);
     }

@@ -108,7 +108,7 @@ final class DefinitionTranslator {
         if (type.name() == DataType.Name.JSON) {
             edits.add(new Edit(nameEnd, typeEnd, " LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin "));
             if (parsed.constraints().stream().noneMatch(CheckDefinition.class::isInstance)) {
-                insertText(end, " CHECK (json_valid(" + quotedName + "))");
+                insertText(end, " " + formatJsonCheck(column.name()));
             }
         }
         if (reference != null) {
@@ -134,7 +134,16 @@ final class DefinitionTranslator {
                     .formatted(
                             SqlText.quoteIdentifier(SourceDialect.COLUMN_CHECK_PREFIX + columnName),
                             sql.substring(start, end)));
+        } else if (condition instanceof ExpressionNode.FunctionCall call
+                && call.name().equalsIgnoreCase("json_valid")
+                && call.arguments().getFirst() instanceof ExpressionNode.ColumnReference) {
+            edits.add(new Edit(start, end, formatJsonCheck(columnName)));
         }
+    }
+
+    /** This spelling, which is that of MariaDB's dumps, identifies a JSON column. */
+    private static String formatJsonCheck(String columnName) {
+        return "CHECK (json_valid(" + SqlText.quoteIdentifier(columnName) + "))";
     }
 
     /** The column is NOT NULL. Its default, if none is written, depends on the table's other columns. */

@@ -38,6 +38,11 @@ public record SourceDialect(
         return createTokenTranslator(text).isConditionalAlteration();
     }
 
+    /** Returns whether {@code text} is ALTER IGNORE TABLE. Its translation lacks IGNORE. */
+    public boolean isAlterIgnore(byte[] text) {
+        return createTokenTranslator(text).isAlterIgnore();
+    }
+
     private TokenTranslator createTokenTranslator(byte[] text) {
         String sql = clientCharacterSet == CharacterSet.LATIN1
                 ? clientCharacterSet.decode(text)

@@ -30,6 +30,7 @@ final class TokenTranslator {
 
     private final SourceDialect dialect;
     private final List<Lexeme> lexemes = new ArrayList<>();
+    private boolean isAlterIgnore;
 
     TokenTranslator(String sql, SourceDialect dialect) {
         this.dialect = dialect;
@@ -55,9 +56,14 @@ final class TokenTranslator {
             removeStatementSettings();
             // Without IGNORE, a row that the source has deleted or adjusted fails the statement.
             while (matchesAt(0, "ALTER", "ONLINE") || matchesAt(0, "ALTER", "IGNORE")) {
+                isAlterIgnore |= matchesAt(1, "IGNORE");
                 removeLexemes(1, 1);
             }
         }
+    }
+
+    boolean isAlterIgnore() {
+        return isAlterIgnore;
     }
 
     boolean isConditionalAlteration() {

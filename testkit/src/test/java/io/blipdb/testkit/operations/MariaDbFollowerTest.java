@@ -267,6 +267,124 @@ class MariaDbFollowerTest {
         assertEqualRows("SELECT list FROM shop.sale");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (details JSON CHECK (JSON_VALID( details )))",
+                "CREATE TABLE sale (draft JSON CHECK (JSON_VALID(draft))); ALTER TABLE sale RENAME COLUMN draft TO details",
+                "CREATE TABLE draft (details JSON); CREATE TABLE sale LIKE draft",
+                "CREATE TABLE sale (details LONGTEXT COLLATE utf8mb4_bin, CHECK (json_valid(`details`)))"
+            })
+    void onlyTheCheckOfAColumnMakesItJson(String script) throws Exception {
+        followScript("USE shop; " + script + "; INSERT INTO sale VALUES ('{}')");
+
+        assertEqualRows("SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CHECK (JSON_VALID(details))", ", CONSTRAINT valid CHECK (json_valid(`details`))"})
+    void validatedTextIsNestedAsInMySql(String check) throws Exception {
+        assertTextIsNestedAsAString(check);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "validated_text_nests_as_document", message = "the nested type.*OBJECT")
+    void validatedTextOfAMySqlDumpIsNestedAsInMySql() throws Exception {
+        assertTextIsNestedAsAString(", CONSTRAINT `sale_chk_1` CHECK (json_valid(`details`))");
+    }
+
+    private void assertTextIsNestedAsAString(String check) throws SQLException {
+        executeSql(followed.getNode(), "CREATE TABLE shop.sale (details LONGTEXT COLLATE utf8mb4_bin " + check + ")");
+        executeSql(followed.getNode(), "INSERT INTO shop.sale VALUES ('{}')");
+
+        assertThat(executeSql(
+                        followed.getNode(),
+                        "SELECT JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(details), '$[0]')) FROM shop.sale"))
+                .as("the nested type")
+                .containsExactly("STRING");
+    }
+
+    @Test
+    void aggregateOfJsonOrOtherTextIsAccepted() throws Exception {
+        assertEqualRowsOfJsonAndText("SELECT MAX(IFNULL(details, note)) FROM shop.sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT details AS list FROM shop.sale HAVING JSON_DEPTH(JSON_ARRAY(list)) = 3",
+                "SELECT note AS details FROM shop.sale HAVING JSON_DEPTH(JSON_ARRAY(details)) = 2",
+                "SELECT CONCAT(JSON_ARRAY(details)) FROM (SELECT details FROM shop.sale UNION ALL SELECT NULL) united",
+                "WITH RECURSIVE part AS (SELECT details FROM shop.sale UNION SELECT details FROM part) SELECT CONCAT(JSON_ARRAY(details)) FROM part"
+            })
+    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
+    void aliasOrUnionNestsJsonAsTheSourceDoes(String query) throws Exception {
+        assertEqualRowsOfJsonAndText(query);
+    }
+
+    private void assertEqualRowsOfJsonAndText(String query) throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON, note TEXT); INSERT INTO shop.sale VALUES ('[1]', '[2]')");
+
+        assertEqualRows(query);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "follower_drops_renamed_check", message = "the client's error.*but was: 0")
+    void checkIsNotDroppedByANameThatTheSourceLacks() throws Exception {
+        followScript("""
+                GRANT INSERT ON shop.* TO seller@localhost;
+                USE shop;
+                CREATE TABLE draft (price INT, CONSTRAINT draft_chk_1 CHECK (price > 0));
+                RENAME TABLE draft TO sale;
+                ALTER TABLE sale DROP CONSTRAINT IF EXISTS sale_chk_1""");
+
+        assertEqualErrorCodes(PASSWORD, "INSERT INTO shop.sale VALUES (0)");
+    }
+
+    @Test
+    void functionalIndexThatNestsJsonAsAStringHidesNoRow() throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('[1]')");
+        executeSql(followed.getNode(), "CREATE INDEX by_depth ON shop.sale ((JSON_DEPTH(JSON_ARRAY(details))))");
+
+        assertEqualRows("SELECT COUNT(*) FROM shop.sale WHERE JSON_DEPTH(JSON_ARRAY(details)) = 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JSON_ARRAY(details)", "JSON_VALUE(details, '$[0]')"})
+    @ExpectedFailure(issue = "followed_virtual_column_differs", message = "the follower's rows")
+    void virtualColumnHasTheValueOfTheSource(String expression) throws Exception {
+        followScript(
+                "CREATE TABLE shop.sale (details JSON, computed TEXT AS (%s)); INSERT INTO shop.sale (details) VALUES ('[true, 12345678901234567.89]')"
+                        .formatted(expression));
+
+        assertEqualRows("SELECT computed FROM shop.sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER IGNORE TABLE sale ADD CHECK (JSON_VALUE(details, '$[0]') <> '1' OR details = '[1]')",
+                "ALTER IGNORE TABLE sale ADD paid VARCHAR(9) AS (JSON_VALUE(details, '$[0]')), ADD UNIQUE (paid)",
+                "ALTER TABLE sale ADD paid VARCHAR(9) AS (JSON_VALUE(details, '$[0]')); ALTER IGNORE TABLE sale ADD UNIQUE (paid)"
+            })
+    void alterationThatHasDeletedRowsByAnExpressionStopsReplication(String script) throws Exception {
+        followScript("CREATE TABLE shop.sale (details TEXT); INSERT INTO shop.sale VALUES ('[1]'), ('[true]')");
+        followed.getSource().executeSql("USE shop; " + script);
+
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd())).contains("a check or a virtual column");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "follower_skips_analyzed_write", message = "the follower's error")
+    void analyzedWriteInStatementFormatStopsReplication() throws Exception {
+        followScript("INSERT INTO shop.seat VALUES (1)");
+        followed.getSource().executeSql("SET binlog_format = STATEMENT; ANALYZE UPDATE shop.seat SET id = 2");
+
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                .as("the follower's error")
+                .isNotEmpty();
+    }
+
     @Test
     void labelThatRepeatsAColumnOfAWildcardIsFollowed() throws Exception {
         followScript(

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.catalog.Column;
@@ -51,6 +52,8 @@ record IndexedExpressions(BlockScope scope) {
                 && !OutdatedValues.mayDifferFromQuery(column, requireNonNull(source.getTable()))
                 && !SessionDependencies.dependsOnTimeZone(column, requireNonNull(source.getTable()))
                 && SessionDependencies.findSettings(column).isEmpty()
+                && !ExpressionNodes.containsMatch(
+                        node, new JsonTextOperands(scope.createExpressionBinder(), scope)::nestsJsonText)
                 && hasSameOrder(scope.bindExpression(node).type(), column.type());
     }
 
