@@ -14,6 +14,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.TableLock;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -261,7 +262,7 @@ public final class TableLocks {
     }
 
     private boolean commitLockOfChange(TableUse use, Consumer<Transaction> rowWriter) {
-        return catalogs.executeEdit(editor -> {
+        return executeEditUnderGuard(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             if (!isChanging(use, catalog) || findExcludingLock(catalog, use) != null) {
                 return false;
@@ -363,8 +364,12 @@ public final class TableLocks {
     }
 
     /** An earlier edit, such as DROP TABLE, may wait for the caller's guard. Deadlock detection cannot see that cycle. */
+    private boolean executeEditUnderGuard(Function<CatalogEditor, Boolean> edit) {
+        return catalogs.withLockWaitTimeout(ROW_LOCK_TIMEOUT).executeEdit(edit);
+    }
+
     private boolean commitLocks(Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
-        return catalogs.withLockWaitTimeout(ROW_LOCK_TIMEOUT).executeEdit(editor -> {
+        return executeEditUnderGuard(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             List<TableUse> uses = useSelector.apply(catalog);
             if (!areAvailable(uses, catalog)) {

@@ -15,7 +15,9 @@ import io.blipdb.sql.testing.TestResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,35 +32,60 @@ class TableLockDeadlockTest {
     private final TestConnection locker = database.connect();
     private final TestConnection observer = database.connect();
 
+    @BeforeEach
+    void createTable() {
+        locker.execute("CREATE TABLE t (id INT PRIMARY KEY, price INT); INSERT INTO t VALUES (1, 1)");
+    }
+
     @Test
     void globalReadLockYieldsToADropThatHasLockedTheCatalog() {
-        locker.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        CompletableFuture<TestResult> lock = dropTableDuringWait(() -> locker.submit("FLUSH TABLES WITH READ LOCK"));
+
+        assertThat(TestConnection.getErrorNumber(lock)).isZero();
+    }
+
+    @Test
+    void alterTableWithALockYieldsToADropThatHasLockedTheCatalog() {
+        TestConnection holder = database.connect();
+        // SchemaChangeRecovery would complete the change after a real-time delay.
+        database.getEngine().getCatalogService().close();
+        holder.execute("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE");
+        CompletableFuture<TestResult> alteration = locker.submit("ALTER TABLE t ADD INDEX (price), LOCK = SHARED");
+        waitForLockWaiter(alteration);
+
+        var _ = dropTableDuringWait(() -> {
+            holder.execute("ROLLBACK");
+            return alteration;
+        });
+
+        assertThat(TestConnection.getErrorNumber(alteration)).isEqualTo(1317);
+    }
+
+    /** Locks the catalog, and drops the table once the statement of {@code statementSupplier} waits for a lock. */
+    private CompletableFuture<TestResult> dropTableDuringWait(
+            Supplier<CompletableFuture<TestResult>> statementSupplier) {
         TransactionManager manager = database.getTransactionManager();
         CatalogCache cache = new CatalogCache(manager, Credential.NO_PASSWORD);
-        CompletableFuture<TestResult> lock;
-
         try (Transaction drop = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
             drop.setLockWaitTimeout(DROP_TIMEOUT);
             CatalogEditor editor = BlockingTransactions.executeStatement(
                     drop, _ -> new CatalogEditor(drop, cache.getCatalog(drop), manager));
-            lock = startWaitingLock();
+            CompletableFuture<TestResult> statement = statementSupplier.get();
+            waitForLockWaiter(statement);
             BlockingTransactions.executeStatement(drop, _ -> {
                 new TableEdits(editor).dropTables(List.of(new QualifiedName("test", "t")), true);
                 editor.writeChanges();
                 return true;
             });
             BlockingTransactions.awaitCompletion(drop.commit());
+            return statement;
         }
-
-        assertThat(TestConnection.getErrorNumber(lock)).isZero();
     }
 
-    private CompletableFuture<TestResult> startWaitingLock() {
-        CompletableFuture<TestResult> lock = locker.submit("FLUSH TABLES WITH READ LOCK");
+    private void waitForLockWaiter(CompletableFuture<TestResult> statement) {
         while (observer.query("SELECT 1 FROM performance_schema.data_lock_waits")
                 .isEmpty()) {
-            assertThat(lock).isNotDone();
+            assertThat(statement).isNotDone();
         }
-        return lock;
     }
 }
