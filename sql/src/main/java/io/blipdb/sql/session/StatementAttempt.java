@@ -6,6 +6,7 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.MissingTableException;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
@@ -98,7 +99,8 @@ final class StatementAttempt implements ResultSink {
         try {
             return request.resolvePlan(session, latest, control.canBlock());
         } catch (SqlException error) {
-            if (error instanceof MissingTableException missing) {
+            if (error instanceof MissingTableException missing
+                    && !Database.isPublicName(missing.getTableName().database())) {
                 session.getTableLocks().checkTableIsLocked(new TableUse(missing.getTableName(), false));
             }
             if (!state.getTransaction().hasSnapshot() || !Failures.mayDependOnCatalog(error)) {

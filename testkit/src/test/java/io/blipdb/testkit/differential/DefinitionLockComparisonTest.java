@@ -95,6 +95,7 @@ class DefinitionLockComparisonTest {
                 "LOCK TABLES report WRITE; BEGIN; SELECT * FROM seat",
                 "LOCK TABLES draft WRITE, draft READ",
                 "LOCK TABLES draft WRITE, draft AS source READ",
+                "LOCK TABLES draft WRITE; SELECT * FROM performance_schema.missing",
                 "LOCK TABLES draft WRITE; SELECT * FROM missing"
             })
     void lockTablesRefusesWhatMySqlRefuses(String script) throws Exception {
