@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,17 @@ class DefinitionLockTest {
         }));
         assertThat(queryValues(other, "SELECT data_type FROM information_schema.columns WHERE column_name = 'price'"))
                 .containsExactly("int");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "locked_alter_stops_waiting", message = "the error of the waiting change.*but was: 0")
+    void alterTableWithALockWaitsForARowLockUntilItsTimeout() {
+        cluster.executeScript(holder, "BEGIN; SELECT * FROM shop.seat WHERE id = 1 FOR UPDATE");
+        cluster.executeStatement(other, "SET lock_wait_timeout = 60");
+
+        Response response = cluster.awaitResult(other.submitStatement(TABLE_COPY + ", LOCK = SHARED"));
+
+        assertThat(response.errorNumber()).as("the error of the waiting change").isEqualTo(1205);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.blipdb.server.node.WitnessFile;
 import io.blipdb.storage.Directories;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -218,6 +219,55 @@ class PointInTimeRecoveryTest {
                             400))
                     .contains("another history");
             runBlipDb(0, "backup", "prune-archive", formatConfigOption(node), backup);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "short_archive_refuses_valid_backup", message = "short-archive holds another history")
+    void backupOfBothHistoriesIsRestoredWithAnArchiveThatStartsLater() throws Exception {
+        Path archive = Files.createDirectory(directory.resolve("archive"));
+        Path shortArchive = directory.resolve("short-archive");
+        Path copy = directory.resolve("copy");
+        Path backup = directory.resolve("backup");
+        try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
+                LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
+            LocalNode node = original.getNode("node1");
+            Path configFile = node.getConfig().file();
+            Path dataDirectory = node.getConfig().dataDirectory();
+            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            original.start();
+            BookingWriter.createTable(node);
+            runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
+            node.stop();
+            SystemCommands.runCommand("cp", "-a", dataDirectory, copy);
+            original.start();
+            for (int id = 0; id < 50; id++) {
+                executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
+            }
+            waitUntilArchived(node);
+            node.stop();
+            Directories.deleteRecursively(dataDirectory);
+            Files.move(copy, dataDirectory);
+            Files.delete(WitnessFile.getPath(node.getConfig()));
+            original.start();
+            executeSql(node, "INSERT INTO shop.bookings VALUES (100)");
+            long seqno = readStatus(node, "wsrep_last_committed");
+            waitUntilArchived(node);
+            node.stop();
+
+            // This is the archive of a node whose log began after the backup when the cluster was rolled back.
+            SystemCommands.runCommand("cp", "-a", archive, shortArchive);
+            SystemCommands.runCommand("find", shortArchive, "-maxdepth", "2", "-name", "*.entries", "-delete");
+
+            runBlipDb(
+                    0,
+                    "backup",
+                    "restore",
+                    formatConfigOption(restored.getNode("node1")),
+                    backup,
+                    "--archive=" + archive,
+                    "--archive=" + shortArchive,
+                    "--until-seqno=" + seqno);
         }
     }
 

@@ -2,6 +2,7 @@ package io.blipdb.testkit.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
@@ -62,6 +63,18 @@ class AbortedTransactionTest {
         router.executeRequest(writer, "SELECT DATABASE()");
 
         assertTransactionFails(statement);
+    }
+
+    /** The interactive mysql program sends this query after USE, and ignores its error. */
+    @Test
+    @ExpectedFailure(issue = "name_completion_commits_half_transaction", message = "the inserted seats.*\"3\"")
+    void ignoredErrorOfAQueryForColumnNamesCommitsNothing() {
+        var _ = router.tryRequest(writer, "SELECT * FROM `seat` LIMIT 0");
+        var _ = router.tryRequest(writer, "INSERT INTO shop.seat VALUES (3, 100); COMMIT");
+
+        assertThat(router.executeRequest(router.openClient(), "SELECT id FROM shop.seat WHERE id > 1"))
+                .as("the inserted seats")
+                .isEmpty();
     }
 
     @Test
