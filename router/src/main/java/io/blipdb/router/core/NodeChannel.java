@@ -111,6 +111,13 @@ final class NodeChannel implements FrameListener {
         return !health.isPrimary() || (isLagging && router.getNowNanos() - lagStartNanos >= minLagNanos);
     }
 
+    /** Returns whether a session that has not arrived has at most a tenth of the eviction timeout left for a takeover. */
+    boolean isTakeoverOverdue() {
+        long timeoutNanos = evictionTimeoutNanos - evictionTimeoutNanos / 10;
+        // A channel does not lag while all others are silent too.
+        return hasFailedFor(timeoutNanos) || health.getPingWaitNanos(router.getNowNanos()) >= timeoutNanos;
+    }
+
     /** Returns whether the fault has outlasted any blip. A node that lags but answers reports that itself. */
     boolean isBlipExceeded() {
         return !health.isPrimary() || health.isSilenceExpired(evictionTimeoutNanos, router.getNowNanos());

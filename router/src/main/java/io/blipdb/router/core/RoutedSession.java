@@ -476,7 +476,9 @@ public final class RoutedSession {
 
     /** Returns whether the open transaction stays on the failing {@code channel} unless a probe matches. */
     private boolean canWaitFor(NodeChannel channel) {
-        return image.canProbe() && (image.hasOnlyRead() || !channel.isBlipExceeded());
+        // Until its first response, this node may not have taken over the locks, which expire on the previous one.
+        boolean mustLeave = channel.isBlipExceeded() || (responseCount == 0 && channel.isTakeoverOverdue());
+        return image.canProbe() && (image.hasOnlyRead() || !mustLeave);
     }
 
     /** Returns whether another node can continue the session once its transaction on this stream is lost anyway. */

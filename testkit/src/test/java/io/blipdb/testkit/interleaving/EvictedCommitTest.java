@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -31,6 +32,24 @@ class EvictedCommitTest {
 
         resumeWorker.run();
         cluster.runUntil(() -> false, Duration.ofSeconds(1));
+
+        assertThat(cluster.executeStatement(cluster.openConnection(0), "SELECT id FROM shop.payout")
+                        .listKeys())
+                .as("the payouts")
+                .isEmpty();
+    }
+
+    /** The client sent the insert during the cut and timed out. TCP retransmits it after the node's return. */
+    @Test
+    @ExpectedFailure(issue = "delayed_request_commits_after_eviction", message = "the payouts.*Expecting empty but was")
+    void requestThatArrivesAfterTheEvictionTakesNoEffect() {
+        SimulatedConnection writer = cluster.openConnection(2);
+        cluster.executeScript(writer, """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.payout (id INT PRIMARY KEY)""");
+        cluster.evictNode(2).run();
+
+        var _ = cluster.awaitResult(writer.submitStatement("INSERT INTO shop.payout VALUES (1)"));
 
         assertThat(cluster.executeStatement(cluster.openConnection(0), "SELECT id FROM shop.payout")
                         .listKeys())

@@ -5,6 +5,7 @@ import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.Member;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
@@ -230,6 +231,76 @@ class LockHolderMoveTest {
         assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("0");
         cluster.runFor(Duration.ofSeconds(11));
         assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("1");
+    }
+
+    /** A previous node that is running keeps the named locks for only 10 s. */
+    @Test
+    void writerLeavesTheSilentTargetOfItsMoveWithinTheTakeoverTimeout() {
+        beginTransaction("DO GET_LOCK('job', 0)", LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+
+        moveToStalledChannel();
+        CompletableFuture<Response> commit = ScriptedRouter.sendCommand(holder, COM_QUERY, "COMMIT");
+        cluster.runFor(Duration.ofMillis(9800));
+
+        assertThat(commit).isCompletedWithValueMatching(response -> response.errorNumber() == 1213);
+        assertThat(router.executeRequest(holder, "SELECT RELEASE_LOCK('job')")).containsExactly("1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "delayed_takeover_loses_named_lock", message = "IS_FREE_LOCK.*\"1\"")
+    void readerKeepsItsNamedLockIfTheTargetOfItsMoveIsSilent() {
+        router.executeRequest(holder, "DO GET_LOCK('job', 0)");
+        beginTransaction(PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+
+        moveToStalledChannel();
+        cluster.runFor(Duration.ofSeconds(25));
+
+        assertThat(router.executeRequest(other, "SELECT IS_FREE_LOCK('job')"))
+                .as("IS_FREE_LOCK")
+                .containsExactly("0");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "delayed_takeover_loses_named_lock", message = "IS_FREE_LOCK.*\"1\"")
+    void namedLockOutlastsTheLossOfRowLocksDuringAPauseOfTheRouter() throws InterruptedException {
+        beginTransaction("DO GET_LOCK('job', 0)", LOCK_QUERY);
+        var _ = router.pause();
+        var otherRouter = new ScriptedRouter("other", cluster);
+        SimulatedClient waiter = otherRouter.openClient();
+        otherRouter.executeRequest(waiter, "USE shop; " + LOCK_QUERY);
+
+        // NamedLockService measures its takeover timeout of 10 s in real time.
+        for (int index = 0; index < 30; index++) {
+            assertThat(otherRouter.executeRequest(waiter, "SELECT IS_FREE_LOCK('job')"))
+                    .as("IS_FREE_LOCK")
+                    .containsExactly("0");
+            Thread.sleep(1000);
+        }
+    }
+
+    /** After a cut of 7 s, a second one that drops the retransmission at 13 s delays the next until about 26 s. */
+    @Test
+    @ExpectedFailure(issue = "repeated_cut_fails_routed_writer", message = "the error of the commit.*but was: 1213")
+    void holderWhoseReplayDiffersOutlastsTwoRetransmissionDelays() {
+        beginTransaction(LOCK_QUERY, PLAIN_QUERY);
+        router.executeRequest(other, INSERT_STATEMENT);
+
+        Runnable resume = router.stallChannels();
+        cluster.runFor(Duration.ofSeconds(26));
+        resume.run();
+
+        assertThat(router.tryRequest(holder, "COMMIT").errorNumber())
+                .as("the error of the commit")
+                .isZero();
+    }
+
+    /** Kills the node of {@code holder}, whose resumption then never arrives. Later channels work. */
+    private void moveToStalledChannel() {
+        cluster.getNodes().getNode(nodeId).kill();
+        var _ = router.stallChannels(SimulatedChannel::isNodeRunning);
+        cluster.runFor(Duration.ofMillis(50));
     }
 
     private void beginTransaction(String... statements) {

@@ -85,6 +85,32 @@ class OrphanedLockTest {
                 .containsExactly("1");
     }
 
+    @Test
+    @ExpectedFailure(issue = "closed_routed_session_keeps_locks", message = "the free rows.*\\[\\]")
+    void stopOfTheRouterReleasesRowLocks() {
+        var stoppedRouter = new ScriptedRouter("stopped", cluster);
+        stoppedRouter.executeRequest(stoppedRouter.openClient(), "BEGIN; " + LOCK_QUERY);
+        stoppedRouter.stop();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "closed_routed_session_keeps_locks", message = "IS_FREE_LOCK.*\"0\"")
+    void evictionReleasesTheNamedLockOfAnUnmovableSession() {
+        SimulatedClient holder = router.openClient();
+        router.executeRequest(holder, "LOCK TABLES shop.seat READ; DO GET_LOCK('job', 0)");
+        router.findNode(holder).kill();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(router.executeRequest(router.openClient(), "SELECT IS_FREE_LOCK('job')"))
+                .as("IS_FREE_LOCK")
+                .containsExactly("1");
+    }
+
     private static long countLockRequests(SimulatedNode node) {
         return node.getProcess()
                 .getTransactionManager()

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A simulated router whose clients a test drives request by request. */
@@ -97,9 +98,19 @@ final class ScriptedRouter {
         return router.pause();
     }
 
+    /** Ends the router and closes its sockets, as SIGTERM does. */
+    void stop() {
+        router.kill(true);
+    }
+
     /** Stalls the existing channels but no later one, as TCP's backoff does, and returns the action that ends that. */
     Runnable stallChannels() {
+        return stallChannels(_ -> true);
+    }
+
+    Runnable stallChannels(Predicate<SimulatedChannel> filter) {
         List<Runnable> resumeActions = router.getChannels().stream()
+                .filter(filter)
                 .map(channel -> ProcessFaults.stallDevice(channel.getConnectionGate()))
                 .toList();
         return () -> resumeActions.forEach(Runnable::run);

@@ -59,6 +59,10 @@ final class SimulatedChannel {
         return id;
     }
 
+    boolean isNodeRunning() {
+        return node.isRunning();
+    }
+
     boolean isClosedAtRouter() {
         return routerEnd.isClosed;
     }
