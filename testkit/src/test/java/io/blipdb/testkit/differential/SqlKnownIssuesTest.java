@@ -4,6 +4,7 @@ import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -245,10 +246,71 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"20260102T030400Z", "2026-01-02 03:04 "})
+    @ValueSource(strings = {"20260102T030400Z", "2026-01-02 03:04 ", "2026-01-02 03:04:05-00:00"})
     @ExpectedFailure(issue = "datetime_suffix_is_dropped", message = "MySQL: \\[1], BlipDB: \\[0]")
     void dateTimeWithASuffixIsInvalid(String text) throws Exception {
         servers.assertSameResult("SELECT DATE('" + text + "') IS NULL");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "datetime_suffix_is_dropped", message = "MySQL: \\[20], BlipDB: \\[null]")
+    void dateTimeWithAnInvalidSuffixGivesItsYearAsATime() throws Exception {
+        servers.assertSameResult("SELECT MINUTE('2026-01-02 03:04:05+01')");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CONVERT_TZ(%s, '+00:00', '+01:00')", "TIMESTAMP(%s)", "UNIX_TIMESTAMP(%s)"})
+    @ExpectedFailure(issue = "iso_datetime_text_is_misread", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void isoLiteralKeepsItsFraction(String call) throws Exception {
+        servers.assertSameResult("SELECT " + call.formatted("'2026-01-02T03:04:05.123'") + " LIKE '%.123'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT HOUR('20260102T030405')",
+                "SET @time = '2026-01-02T03:04:05'; PREPARE query FROM 'SELECT HOUR(?)'; EXECUTE query USING @time"
+            })
+    @ExpectedFailure(issue = "iso_datetime_text_is_misread", message = "MySQL: \\[3], BlipDB: \\[(838|0)]")
+    void isoTextGivesItsTimeOfDay(String script) throws Exception {
+        servers.assertSameResult(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kind = '1\\r'", "tags = '1 '", "tags = ' '"})
+    @ExpectedFailure(issue = "member_number_ignores_whitespace", message = "MySQL: error 1265, BlipDB: 1 affected")
+    void memberNumberWithTrailingWhitespaceIsRefused(String assignment) throws Exception {
+        servers.assertSameResult(
+                "CREATE TABLE seat (kind ENUM('box'), tags SET('aisle')); INSERT INTO seat SET " + assignment);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "invalid_separator_bytes_are_replaced", message = "MySQL: error 3854, BlipDB: 1 affected")
+    void separatorThatIsInvalidTextIsRefused() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
+                INSERT INTO seat VALUES ('a');
+                UPDATE seat SET note = CONCAT_WS(CHAR(254), note, note)""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GROUP_CONCAT(%s)", "%s, ROW_NUMBER() OVER ()"})
+    @ExpectedFailure(issue = "materialized_conditional_lacks_scale", message = "MySQL: \\[0\\.00.*BlipDB: \\[0[^.]")
+    void materializedConditionalHasTheCommonScale(String items) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
+                INSERT INTO sale VALUES (1, 1);
+                SELECT %s FROM sale""".formatted(items.formatted("CASE id + 0 WHEN 1 THEN 0 ELSE price END")));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "unevaluated_parameter_is_refused", message = "MySQL: \\[0], BlipDB: error 3854")
+    void parameterThatNoRowEvaluatesIsNotConverted() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(9) CHARACTER SET latin1);
+                SET @name = 'Ж';
+                PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE INSTR(name, ?)';
+                EXECUTE query USING @name""");
     }
 
     @ParameterizedTest
@@ -271,12 +333,39 @@ class SqlKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(
+            issue = "bit_or_zerofill_copy_stores_other_text",
+            message = "MySQL: \\[0.10+149011612], BlipDB: \\[0.1]")
+    void computedFloatIsStoredWithTheDigitsOfADouble() throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (weight FLOAT);
+                INSERT INTO seat VALUES (0.1);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report SELECT COALESCE(weight, 0) FROM seat;
+                SELECT note FROM report""");
+    }
+
+    @Test
     @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
     void castOfAnIndirectConditionalKeepsTheScaleOfItsBranch() throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE sale (id INT, price DECIMAL(5, 2));
                 INSERT INTO sale VALUES (1, 1);
                 SELECT CAST(amount AS CHAR) FROM (SELECT IF(id = 1, 2, price) AS amount FROM sale) d""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"?", "ADDTIME(?, '01:00')"})
+    @ExpectedFailure(issue = "addtime_rejects_aggregated_datetime", message = "MySQL: 1, BlipDB: 0")
+    void dateParameterIsNotATimeInterval(String amount) throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            String query = "SELECT TIMESTAMP('2024-01-01', %s) IS NULL".formatted(amount);
+            try (var statement = connector.openSession().connection().prepareStatement(query)) {
+                statement.setObject(1, LocalDate.of(2026, 1, 2));
+                var rows = statement.executeQuery();
+                return rows.next() ? rows.getString(1) : "no row";
+            }
+        });
     }
 
     @ParameterizedTest

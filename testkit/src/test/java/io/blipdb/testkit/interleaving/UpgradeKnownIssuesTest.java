@@ -175,6 +175,22 @@ class UpgradeKnownIssuesTest {
                 .containsExactly("1.50");
     }
 
+    @Test
+    @ExpectedFailure(issue = "earlier_index_differs_from_scan", message = "the rows of the index")
+    void earlierFunctionalIndexFindsTheRowsOfAScan() {
+        cluster.executeScript(first, """
+                CREATE TABLE shop.sale (name VARCHAR(9), hold JSON, KEY by_hold ((JSON_VALUE(hold, '$' RETURNING TIME))));
+                INSERT INTO shop.sale VALUES ('ann', '":10"')""");
+        migrateArtist();
+        String query =
+                "SELECT name FROM shop.sale %s INDEX (by_hold) WHERE JSON_VALUE(hold, '$' RETURNING TIME) = '00:10:00'";
+
+        assertThat(cluster.executeStatement(first, query.formatted("FORCE")).listKeys())
+                .as("the rows of the index")
+                .isEqualTo(cluster.executeStatement(first, query.formatted("IGNORE"))
+                        .listKeys());
+    }
+
     /** Stores a parent row and its child at cluster version 1, and returns once their tables are migrated. */
     private void migrateArtist() {
         cluster.executeScript(first, """

@@ -1,0 +1,53 @@
+package io.blipdb.testkit.differential;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares expressions whose operand is a function of a parameter with a real MySQL 8.4. */
+@Timeout(300)
+class FunctionParameterComparisonTest {
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADDTIME", "SUBTIME"})
+    void timeThatIsComputedFromADateTimeParameterIsAnInterval(String functionName) throws Exception {
+        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
+            String query = "SELECT HOUR(TIMESTAMP('2024-01-01', %s(?, '01:00')))".formatted(functionName);
+            try (var statement = connector.openSession().connection().prepareStatement(query)) {
+                statement.setObject(1, LocalDateTime.of(2026, 1, 2, 3, 4));
+                var rows = statement.executeQuery();
+                return rows.next() ? "hour " + rows.getString(1) : "no row";
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name = LOWER(?)",
+                "CONCAT('a', ?) = name",
+                "name LIKE CONCAT(?, '%')",
+                "name LIKE CONCAT('%', ?)"
+            })
+    void onlyAnIndexLookupAcceptsAParameterOutsideItsCharacterSet(String condition) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(9) CHARACTER SET latin1, balance INT, KEY (name));
+                INSERT INTO customer VALUES ('ann', 1);
+                SET @name = 'Ж';
+                PREPARE query FROM "SELECT balance FROM customer FORCE INDEX (name) WHERE %s";
+                EXECUTE query USING @name""".formatted(condition));
+    }
+}
