@@ -25,7 +25,7 @@
 **Cost.** The record has format version 2, which release 0.2.0 refuses. Each flush computes the SHA-256 of the state; speed was not measured.
 With keys of 1,000 bytes, the ballast of a 512 MiB volume took 101 MiB instead of 16. From 4 GiB it is unchanged.
 The three volumes of 450 MiB took about 130,000 rows instead of 164,000. With pauses of 7 s, no member exited in two runs, but 6 and 12 deletions got 1047.
-One run before the fix had no 1047. That is [not traced](unreproduced-reports.md#seen-and-not-traced).
+One run before the fix had no 1047. In a later run with 1047, [the paused member had missed more than the log retains](bug-blip-outlasts-log-retention.md).
 
 **Open.** If the headroom never let the ballast grow, the node stays up, but `DELETE` got 1114 after 1,000 rows: the compaction must copy the window, which
 does not fit. That is `small_ballast_limits_deletions`. Before cluster version 4, each flush still writes the whole window.

@@ -48,8 +48,6 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 
 ## Seen, and not traced
 
-- Since [flushes are incremental](bug-flush-of-long-keys-stops-full-node.md), deletions of long keys on full volumes of 450 MiB got 1047 around a pause of 7 s, in two of two runs on three cores.
-  They also ended at least twice as fast, so the paused member probably has more to catch up, while `awaitFlushSpace` delays its flushes. One member had only 24 MiB free.
 - In a cluster of releases 0.2.0 and 0.3.0, 54 of 64,715 `KILL`s got 1094, and 7 `SKIP LOCKED` reads were empty after a killed `UPDATE`.
 - One cancellation by Connector/J failed with "Communications link failure" during faults.
 - A re-executed `SUM(IF(c, ?, datetime)) OVER ()` differed from MySQL.

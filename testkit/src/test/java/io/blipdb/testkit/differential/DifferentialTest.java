@@ -247,6 +247,16 @@ class DifferentialTest {
                 "DELETE FROM t WHERE id IN (SELECT id + 1 FROM tag) OR id = 1 ORDER BY id LIMIT 2");
     }
 
+    @Test
+    @ExpectedFailure(issue = "sorted_delete_passes_cascaded_row", message = "(?s)1 differences.*DELETE FROM t")
+    void sortedDeletionEndsAtACascadedRow() throws IOException {
+        compareScript(
+                "sorted_deletion",
+                "CREATE TABLE t (id INT PRIMARY KEY, p INT, v INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)",
+                "INSERT INTO t VALUES (1, NULL, 1), (2, 1, 2), (3, NULL, 3), (4, NULL, 4)",
+                "DELETE FROM t ORDER BY v LIMIT 3");
+    }
+
     private void compareScript(String databaseName, String... statements) throws IOException {
         createDatabase(databaseName);
         Stream.of(statements).forEach(sql -> servers.compareStatement(sql, Detail.TYPES));

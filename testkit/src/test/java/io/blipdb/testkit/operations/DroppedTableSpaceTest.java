@@ -3,6 +3,7 @@ package io.blipdb.testkit.operations;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Stopwatch;
@@ -13,6 +14,7 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -116,7 +118,36 @@ class DroppedTableSpaceTest {
                 executeSql(node, "DROP TABLE shop.posters");
                 flushStore(node, directory.resolve("second"));
 
-                replaceBanners(node, LARGE_VOLUME_BYTES / 2);
+                replaceBanners(node, 4 * LARGE_VOLUME_BYTES);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "dropped_table_under_snapshot_refuses_writes", message = "the new rows fit")
+    void dropUnderASnapshotDoesNotReduceTheSpaceForNewRows(@TempDir Path directory) throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        LocalCluster cluster = Operator.createCluster(directory, 1);
+        LocalNode node = cluster.getNode("node1");
+        String createTable = "CREATE TABLE shop.posters (id INT PRIMARY KEY, image LONGBLOB)";
+        try (var _ = new LoopVolume(
+                        directory.resolve("node1.img"), node.getConfig().dataDirectory(), LARGE_VOLUME_BYTES);
+                cluster) {
+            cluster.start();
+            BookingWriter.createTable(node);
+            executeSql(node, createTable);
+            insertImages(node, 448L << 20);
+            flushStore(node, directory.resolve("first"));
+
+            try (Connection reader = Operator.openConnection(node)) {
+                executeSql(reader, "BEGIN");
+                executeSql(reader, "SELECT COUNT(*) FROM shop.bookings");
+                executeSql(node, "DROP TABLE shop.posters");
+                executeSql(node, createTable);
+
+                assertThat(catchThrowable(() -> insertImages(node, 176L << 20)))
+                        .as("the new rows fit")
+                        .isNull();
             }
         }
     }
@@ -130,8 +161,7 @@ class DroppedTableSpaceTest {
                 random.nextBytes(image);
                 replace.setInt(1, index % BANNER_COUNT);
                 replace.setBytes(2, image);
-                // A compaction backlog can cause a temporary error 1114.
-                waitUntil("the update is accepted", () -> tryInsert(replace));
+                assertThat(tryInsert(replace)).as("the update is accepted").isTrue();
             }
         }
     }
