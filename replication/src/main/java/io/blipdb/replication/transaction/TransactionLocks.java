@@ -605,6 +605,10 @@ final class TransactionLocks {
                 return awaitInserts(nextStep);
             }
             hasAwaitedParents = true;
+            if (isOnlyStatement && manager.hasRoomForOptionalLocks(owner, claims.parentKeys)) {
+                // Without reference locks, later parent locks could reject each of its commits.
+                locks = concat(locks, ReferenceLocks.addReferences(List.of(), claims.parentKeys));
+            }
             return replaceLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
                 throw new RestartStatementException(ReplicatedTransaction.COMPLETED);
             });

@@ -125,6 +125,53 @@ class HotCounterTest {
         assertThat(read.errorNumber()).as("the locking read").isEqualTo(1205);
     }
 
+    @Test
+    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
+    void rollbackToASavepointReleasesTheReservation() {
+        cluster.executeScript(first, "SAVEPOINT s; " + formatSale(1) + "; ROLLBACK TO s");
+
+        assertLaterSaleSucceeds(second);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
+    void lockWaitTimeoutReleasesTheReservation() {
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(2))).errorNumber())
+                .isEqualTo(1205);
+
+        assertLaterSaleSucceeds(first);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1213")
+    void secondSaleOfAHolderPassesItsWaiter() {
+        CompletableFuture<Response> waitingSale = second.submitStatement(formatSale(2));
+        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+
+        assertLaterSaleSucceeds(first);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "hot_counter_upgrade_deadlocks", message = "the locking read.*1213")
+    void holderOfASaleLocksItsCounterWhileASaleWaitsOnTheSameNode() {
+        SimulatedConnection buyer = cluster.openConnection(1);
+        cluster.executeScript(buyer, "BEGIN");
+        CompletableFuture<Response> waitingSale = buyer.submitStatement(formatSale(2));
+        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+
+        Response read =
+                cluster.awaitResult(first.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
+
+        assertThat(read.errorNumber()).as("the locking read").isZero();
+    }
+
+    private void assertLaterSaleSucceeds(SimulatedConnection buyer) {
+        cluster.executeScript(buyer, "SET innodb_lock_wait_timeout = 1");
+        assertThat(cluster.awaitResult(buyer.submitStatement(formatSale(1))).errorNumber())
+                .as("the later sale")
+                .isZero();
+    }
+
     private static String formatSale(int quantity) {
         return "UPDATE d.stock SET remaining = remaining - %d WHERE id = 2 AND remaining >= %d"
                 .formatted(quantity, quantity);

@@ -148,6 +148,48 @@ class ParentLockTest {
         }
     }
 
+    /** One of the two parents is locked at all times, unless the insert keeps the first while it awaits the second. */
+    @Test
+    void autocommitInsertIsNotStarvedByAlternatingParentLocks() {
+        SimulatedConnection secondReader = cluster.openConnection(2);
+        cluster.executeScript(reader, "BEGIN; " + LOCK_PARENT);
+        CompletableFuture<Response> insert = startStatement(writer, "INSERT INTO booking VALUES (1, 1), (2, 2)");
+        cluster.executeScript(secondReader, "BEGIN; SELECT id FROM d.event WHERE id = 2 FOR UPDATE");
+        cluster.executeScript(reader, "COMMIT; BEGIN");
+        CompletableFuture<Response> laterLock = startStatement(reader, LOCK_PARENT);
+
+        cluster.executeScript(secondReader, "COMMIT");
+
+        assertThat(cluster.awaitResult(insert).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(laterLock).errorNumber()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "autocommit_takes_no_parent_lock", message = "the error of UPDATE.*1213")
+    void writerOfAChildUpdatesTheParentForWhichAnAutocommitDeleteWaits() {
+        cluster.executeScript(writer, """
+                CREATE TABLE ticket (id INT PRIMARY KEY, event_id INT,
+                    FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE);
+                BEGIN;
+                INSERT INTO ticket VALUES (1, 1)""");
+        assertThat(startStatement(reader, "DELETE FROM event WHERE id = 1")).isNotDone();
+
+        assertThat(cluster.awaitResult(writer.submitStatement(DECREMENT_PARENT)).errorNumber())
+                .as("the error of UPDATE")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "autocommit_takes_no_parent_lock", message = "the error of NOWAIT.*but was: 0")
+    void autocommitLockingReadSeesAnUncommittedChild() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+
+        assertThat(cluster.awaitResult(reader.submitStatement(LOCK_PARENT + " NOWAIT"))
+                        .errorNumber())
+                .as("the error of NOWAIT")
+                .isEqualTo(3572);
+    }
+
     @Test
     @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "whether the reader holds the parent")
     void lockOfAnUpdatedParentWaitsForItsUncommittedChild() {

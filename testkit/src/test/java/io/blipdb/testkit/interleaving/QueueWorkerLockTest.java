@@ -178,6 +178,28 @@ class QueueWorkerLockTest {
         assertThat(cluster.awaitResult(scan).errorNumber()).isZero();
     }
 
+    /** InnoDB applies the timeout of 2 s to each row, and no row is awaited for more than 1.5 s. */
+    @Test
+    @ExpectedFailure(issue = "passed_scan_times_out", message = "the error of the scan.*1205")
+    void timeoutOfAScanAppliesToEachHolder() {
+        SimulatedConnection holder = beginTransaction(0);
+        SimulatedConnection scanner = beginTransaction(1, "SERIALIZABLE");
+        SimulatedConnection worker = beginTransaction(2);
+        cluster.executeStatement(holder, "SELECT id FROM job WHERE id = 6 FOR UPDATE");
+        cluster.executeStatement(scanner, "SET innodb_lock_wait_timeout = 2");
+        CompletableFuture<Response> scan = scanner.submitStatement("UPDATE job SET done = 1");
+        cluster.runUntil(scan::isDone, Duration.ofMillis(1500));
+        cluster.executeStatement(worker, "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        cluster.executeStatement(holder, "COMMIT");
+        cluster.runUntil(scan::isDone, Duration.ofMillis(1500));
+
+        cluster.executeStatement(worker, "COMMIT");
+
+        assertThat(cluster.awaitResult(scan).errorNumber())
+                .as("the error of the scan")
+                .isZero();
+    }
+
     /** The query counts the entries of both ranges, with scans that are as uncertified as those of SKIP LOCKED. */
     @ParameterizedTest
     @ValueSource(strings = {"REPEATABLE-READ", "SERIALIZABLE"})
