@@ -19,7 +19,12 @@ That does not cover an autocommit child whose node had not yet applied the updat
 **Remains.** The count of a transaction that has updated the parent first. An `UPDATE` that waited for children would [deadlock two sales](bug-write-omits-parent-and-index-locks.md) that each insert a booking and then
 decrement its event. A wait at the later `FOR UPDATE` would deadlock with one such sale, which InnoDB does not.
 
+The loss also remains at `READ COMMITTED`, as an independent test of the third fix showed. `CascadeGuard` checks only the statement that deletes a parent key which an earlier statement wrote.
+The uncounted child is still deleted after an `UPDATE` that changes nothing, after a change of the parent's primary key, by `REPLACE` of the parent, and by a `DELETE` that names the child's table.
+On MySQL 8.4 the `UPDATE` waits and the count includes the child. At `REPEATABLE READ` these cases get 1213.
+
 **Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent`, `UpdatedParentDeletionTest` and `ParentLockTest`, whose expected failure shows the rest.
 
 **Cost.** As in MySQL, the insert waits for an open `UPDATE` of its parent, unless that is a guarded delta, and two transactions that insert a child and then lock its parent deadlock.
 A request has one more lock for each parent, but there is no further round. Each write in a transaction searches the lock table once more.
+A transaction that cannot be replayed, as after `GET_LOCK`, gets 1213 for such a cascade even if it has not read the children. On MySQL it succeeds.
