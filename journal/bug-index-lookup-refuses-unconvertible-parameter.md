@@ -6,10 +6,10 @@
 
 **Cause.** Since [an earlier fix](bug-unconvertible-function-parameter-is-accepted.md), the parameter is checked before execution. MySQL checks it only for a row that its plan reads, and an index lookup finds none.
 
-**Fix.** `TextConversion` marks an equality or a prefix search of an indexed column as a lookup, whose parameter is not checked.
+**Open.** A fix that left the parameter of a lookup unchecked was undone. An independent test showed that an emoji then equals a stored U+FFFD in `utf8mb3_general_ci`,
+as in release 0.2.0, so `DELETE` removed a row that MySQL keeps. A fix must make such a lookup find no row.
 
-**Still open** for other expressions that no row evaluates, as `unevaluated_parameter_is_refused`. No fix was tried for those.
+Also open for other expressions that no row evaluates, as `unevaluated_parameter_is_refused`. No fix was tried for those.
 
-**Tests.** `FunctionParameterComparisonTest.onlyAnIndexLookupAcceptsAParameterOutsideItsCharacterSet` and, for the open case, `SqlKnownIssuesTest.parameterThatNoRowEvaluatesIsNotConverted`.
-
-Cost: such a comparison also succeeds if MySQL's plan scans and gives 3854.
+**Tests.** `FunctionParameterComparisonTest.indexLookupAcceptsAParameterOutsideItsCharacterSet` and `SqlKnownIssuesTest.parameterThatNoRowEvaluatesIsNotConverted`;
+for the undone fix, `FunctionParameterComparisonTest.parameterOutsideTheCharacterSetDeletesNoOtherRow`.

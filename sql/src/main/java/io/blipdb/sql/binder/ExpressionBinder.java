@@ -94,7 +94,7 @@ public final class ExpressionBinder {
     /** Derives the types of the placeholders among the operands of {@code node}, for a caller that binds these itself. */
     public void deriveParameterTypes(ExpressionNode node) {
         context.getParameterDerivation()
-                .deriveOperands(node, operand -> bind(operand).type(), scope::isIndexed);
+                .deriveOperands(node, operand -> bind(operand).type());
     }
 
     private Expression bindNode(ExpressionNode node) {

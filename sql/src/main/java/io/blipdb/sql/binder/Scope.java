@@ -23,11 +23,6 @@ public interface Scope {
         return null;
     }
 
-    /** Returns whether {@code node} is a column of an index. */
-    default boolean isIndexed(ExpressionNode node) {
-        return false;
-    }
-
     /** Returns whether {@code node} is a column or a bound subquery with {@link JsonTextOperands JSON text}. */
     default boolean isJsonText(ExpressionNode node) {
         return false;

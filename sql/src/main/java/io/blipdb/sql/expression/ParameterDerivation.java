@@ -144,12 +144,11 @@ public final class ParameterDerivation {
     }
 
     /** Derives the types of the placeholders among the operands of {@code node}, before these are bound. */
-    public void deriveOperands(
-            ExpressionNode node, Function<ExpressionNode, SqlType> typeResolver, Predicate<ExpressionNode> isIndexed) {
+    public void deriveOperands(ExpressionNode node, Function<ExpressionNode, SqlType> typeResolver) {
         if (!isEnabled() || !visitedNodes.add(node)) {
             return;
         }
-        textConversionsByIndex.putAll(TextConversion.findConversions(node, typeResolver, isIndexed));
+        textConversionsByIndex.putAll(TextConversion.findConversions(node, typeResolver));
         switch (node) {
             case ExpressionNode.Comparison comparison
             when comparison.operator() == ComparisonOperator.NULL_SAFE_EQUAL ->

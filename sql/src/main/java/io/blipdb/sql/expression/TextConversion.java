@@ -1,7 +1,6 @@
 package io.blipdb.sql.expression;
 
 import com.google.common.base.Ascii;
-import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.CharacterSet;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +22,6 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
     public enum Operation {
         /** A comparison or search, whose result contains none of the text. */
         COMPARISON,
-        /** A comparison that an index can answer. It finds no row for text that cannot be converted. */
-        LOOKUP,
         /** The result has the collation of the strongest operand. */
         CONCATENATION,
         /** The result has the collation of the first operand. */
@@ -36,10 +32,6 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
     private static final Set<String> MAPPING_NAMES =
             Set.of("upper", "ucase", "lower", "lcase", "trim", "ltrim", "rtrim");
 
-    public boolean isCompared() {
-        return operation == Operation.COMPARISON || operation == Operation.LOOKUP;
-    }
-
     /** Returns whether a binary value is read in {@link #target} instead of the character set of its placeholder. */
     public boolean isDecodedInTarget() {
         return !isInNestedConcatenation && !(operation == Operation.CONCATENATION && target.isUnicode());
@@ -47,18 +39,14 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
 
     /** Returns the conversions that {@code node} applies to the placeholders of its operands, by parameter index. */
     static Map<Integer, TextConversion> findConversions(
-            ExpressionNode node, Function<ExpressionNode, SqlType> typeResolver, Predicate<ExpressionNode> isIndexed) {
+            ExpressionNode node, Function<ExpressionNode, SqlType> typeResolver) {
         List<ExpressionNode> operands = ExpressionNodes.getChildren(node);
         if (node instanceof ExpressionNode.Comparison
                 || node instanceof ExpressionNode.Between
                 || node instanceof ExpressionNode.InList
                 || node instanceof ExpressionNode.Like) {
             return operands.stream().anyMatch(ExpressionNode.FunctionCall.class::isInstance)
-                    ? findConversions(
-                            operands,
-                            operands.stream(),
-                            isLookup(node, isIndexed) ? Operation.LOOKUP : Operation.COMPARISON,
-                            typeResolver)
+                    ? findConversions(operands, operands.stream(), Operation.COMPARISON, typeResolver)
                     : Map.of();
         }
         return switch (getFunctionName(node)) {
@@ -71,23 +59,6 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
             case "locate" ->
                 findConversions(operands, operands.stream().skip(1).limit(1), Operation.COMPARISON, typeResolver);
             default -> Map.of();
-        };
-    }
-
-    private static boolean isLookup(ExpressionNode node, Predicate<ExpressionNode> isIndexed) {
-        return switch (node) {
-            case ExpressionNode.Comparison comparison ->
-                comparison.operator() == ComparisonOperator.EQUAL
-                        && (isIndexed.test(comparison.left()) || isIndexed.test(comparison.right()));
-            case ExpressionNode.Like like ->
-                !like.negated()
-                        && isIndexed.test(like.operand())
-                        && streamSources(like.pattern(), false)
-                                .limit(1)
-                                .noneMatch(prefix -> prefix.node() instanceof ExpressionNode.Literal literal
-                                        && literal.value() instanceof String text
-                                        && text.startsWith("%"));
-            default -> false;
         };
     }
 

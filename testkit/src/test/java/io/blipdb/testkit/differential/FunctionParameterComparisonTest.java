@@ -1,10 +1,12 @@
 package io.blipdb.testkit.differential;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,14 +37,29 @@ class FunctionParameterComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "name = LOWER(?)",
-                "CONCAT('a', ?) = name",
-                "name LIKE CONCAT(?, '%')",
-                "name LIKE CONCAT('%', ?)"
-            })
-    void onlyAnIndexLookupAcceptsAParameterOutsideItsCharacterSet(String condition) throws Exception {
+    @ValueSource(strings = {"name = LOWER(?)", "name LIKE CONCAT(?, '%')"})
+    void parameterOutsideTheCharacterSetDeletesNoOtherRow(String condition) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(9) CHARACTER SET utf8mb3, balance INT, KEY (name));
+                INSERT INTO customer VALUES (_utf8mb3 X'EFBFBD', 1);
+                SET @name = CONVERT(X'F09F9880' USING utf8mb4);
+                PREPARE query FROM "DELETE FROM customer WHERE %s OR balance = 0";
+                EXECUTE query USING @name""".formatted(condition));
+    }
+
+    @Test
+    void suffixSearchRefusesAParameterOutsideItsCharacterSet() throws Exception {
+        assertSameSearchResult("name LIKE CONCAT('%', ?)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name = LOWER(?)", "CONCAT('a', ?) = name", "name LIKE CONCAT(?, '%')"})
+    @ExpectedFailure(issue = "index_lookup_refuses_unconvertible_parameter", message = "BlipDB: error 3854")
+    void indexLookupAcceptsAParameterOutsideItsCharacterSet(String condition) throws Exception {
+        assertSameSearchResult(condition);
+    }
+
+    private static void assertSameSearchResult(String condition) throws Exception {
         servers.assertSameResult("""
                 CREATE TABLE customer (name VARCHAR(9) CHARACTER SET latin1, balance INT, KEY (name));
                 INSERT INTO customer VALUES ('ann', 1);

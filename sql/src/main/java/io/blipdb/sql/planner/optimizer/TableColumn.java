@@ -48,17 +48,6 @@ public record TableColumn(SourceTable table, int position) {
         return getVisibility() == Column.Visibility.VISIBLE;
     }
 
-    /** Returns whether an index contains the column. Through a derived table, only the key flags are known. */
-    public boolean isIndexed() {
-        Table baseTable = table.getTable();
-        if (baseTable != null) {
-            return baseTable.getIndexes().stream()
-                    .anyMatch(index -> index.getColumnPositions().contains(position));
-        }
-        ResultColumn.Origin origin = getDescription().origin();
-        return origin != null && (origin.primaryKey() || origin.uniqueKey() || origin.multipleKey());
-    }
-
     public void markRead() {
         table.getRelation().markColumnRead(position);
     }

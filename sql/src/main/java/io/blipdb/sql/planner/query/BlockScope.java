@@ -279,11 +279,6 @@ class BlockScope implements Scope {
     }
 
     @Override
-    public boolean isIndexed(ExpressionNode node) {
-        return findMatches(node).stream().anyMatch(TableColumn::isIndexed);
-    }
-
-    @Override
     public boolean isJsonText(ExpressionNode node) {
         if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
             return subqueries.returnsJsonText(query);
