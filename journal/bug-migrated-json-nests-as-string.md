@@ -13,5 +13,7 @@ In the expressions of a followed table, such a column is enclosed in `JSON_EXTRA
 
 **Open** for the expressions of a table that a dump or a client defines. A rewrite would give a MySQL replica other values. With the rule of queries, adding or dropping the check would change values that are stored or indexed, also by earlier releases. `migrate check` reports them.
 Also open for columns that an earlier release has loaded, recursive queries, a `UNION` with `NULL`, and aliases in `HAVING`, which `BlockScope.isJsonText` resolves as columns.
+An independent test also found it open for a validated column of another text type or collation (`jsonOfAnotherTextTypeIsNestedAsADocument`),
+and for a dump with `--skip-quote-names`, whose check lacks the required spelling (`jsonOfADumpWithoutQuotedNamesIsNestedAsADocument`).
 
 **Tests.** `MariaDbFollowerTest.jsonColumnIsNestedAsADocument` and `followedGeneratedColumnNestsJsonAsTheSourceDoes`; for the open part, `loadedGeneratedColumnNestsJsonAsTheSourceDoes` and `aliasOrUnionNestsJsonAsTheSourceDoes`.

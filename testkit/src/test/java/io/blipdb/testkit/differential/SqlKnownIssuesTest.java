@@ -304,6 +304,15 @@ class SqlKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "addtime_keeps_date_of_text_parameter", message = "MySQL: \\[5], BlipDB: \\[null]")
+    void textParameterOfAddtimeIsATime() throws Exception {
+        servers.assertSameResult("""
+                SET @time = '2026-01-02 03:04:05';
+                PREPARE query FROM "SELECT HOUR(ADDTIME(TIME '01:00:00', ADDTIME(?, '01:00:00')))";
+                EXECUTE query USING @time""");
+    }
+
+    @Test
     @ExpectedFailure(issue = "unevaluated_parameter_is_refused", message = "MySQL: \\[0], BlipDB: error 3854")
     void parameterThatNoRowEvaluatesIsNotConverted() throws Exception {
         servers.assertSameResult("""

@@ -322,6 +322,50 @@ class MariaDbFollowerTest {
         assertEqualRowsOfJsonAndText(query);
     }
 
+    @Test
+    @ExpectedFailure(issue = "grouped_json_conditional_is_refused", message = "the client's error.*but was: 1055")
+    void groupingByJsonOrOtherTextIsAccepted() throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON, note TEXT); GRANT SELECT ON shop.* TO seller@localhost");
+
+        assertEqualErrorCodes(PASSWORD, "SELECT IFNULL(details, note) AS label FROM shop.sale GROUP BY label");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (details TEXT CHECK (JSON_VALID(details)))",
+                "CREATE TABLE sale (details JSON); ALTER TABLE sale CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci"
+            })
+    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
+    void jsonOfAnotherTextTypeIsNestedAsADocument(String script) throws Exception {
+        followScript("USE shop; " + script + "; INSERT INTO sale VALUES ('{}')");
+
+        assertEqualRows("SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the nested document")
+    void jsonOfADumpWithoutQuotedNamesIsNestedAsADocument() throws Exception {
+        executeSql(
+                followed.getNode(),
+                "CREATE TABLE shop.sale (details longtext COLLATE utf8mb4_bin CHECK (json_valid(details)))");
+        executeSql(followed.getNode(), "INSERT INTO shop.sale VALUES ('{}')");
+
+        assertThat(executeSql(followed.getNode(), "SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale"))
+                .as("the nested document")
+                .containsExactly("[{}]");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "follower_applies_temporary_rename", message = "the follower's rows.*draft")
+    void renameOfATemporaryTableKeepsThePermanentTable() throws Exception {
+        followed.getSource().executeSql("USE shop; CREATE TEMPORARY TABLE seat (id INT); RENAME TABLE seat TO draft");
+        // Both skipping the statement and stopping before it keep the table.
+        followed.waitForPosition(followed.getSource().readLogEnd());
+
+        assertEqualRows("SHOW TABLES FROM shop");
+    }
+
     private void assertEqualRowsOfJsonAndText(String query) throws Exception {
         followScript("CREATE TABLE shop.sale (details JSON, note TEXT); INSERT INTO shop.sale VALUES ('[1]', '[2]')");
 
