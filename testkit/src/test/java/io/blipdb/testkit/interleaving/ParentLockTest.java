@@ -202,6 +202,30 @@ class ParentLockTest {
                 .isFalse();
     }
 
+    @Test
+    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the committed children")
+    void cascadeAfterAnUpdateWithoutChangesKeepsAnUncountedChild() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN");
+        CompletableFuture<Response> update = startStatement(reader, "UPDATE event SET remaining = 10 WHERE id = 1");
+        boolean isCountZero = update.isDone()
+                && cluster.executeScript(reader, COUNT_CHILDREN).listKeys().contains("0");
+        cluster.executeScript(writer, "COMMIT");
+        assertThat(cluster.awaitResult(update).errorNumber()).isZero();
+
+        if (isCountZero) {
+            assertThat(cluster.awaitResult(reader.submitStatement("DELETE FROM event WHERE id = 1"))
+                            .errorNumber())
+                    .isIn(0, 1213);
+        }
+        assertThat(cluster.awaitResult(reader.submitStatement("COMMIT")).errorNumber())
+                .isIn(0, 1213);
+
+        assertThat(cluster.executeScript(writer, COUNT_CHILDREN).listKeys())
+                .as("the committed children")
+                .containsExactly("1");
+    }
+
     /** Returns once {@code sql} has ended or waits for a lock. */
     private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
         CompletableFuture<Response> response = connection.submitStatement(sql);
