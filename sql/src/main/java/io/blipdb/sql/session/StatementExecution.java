@@ -290,8 +290,9 @@ final class StatementExecution {
             control.requireWorkerThread();
         }
         Plan plan = attempt.resolveInitialPlan();
-        mayClientIgnoreError = !plan.canFailTransaction() && !isRollback();
-        if (plan.canFailTransaction()) {
+        boolean canFailTransaction = plan.canFailTransaction(request.getParameters());
+        mayClientIgnoreError = !canFailTransaction && !isRollback();
+        if (canFailTransaction) {
             transaction.checkNotAborted();
         }
         long timeoutMillis = plan.timeoutHintMillis() > 0

@@ -2,7 +2,6 @@ package io.blipdb.testkit.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
@@ -67,7 +66,6 @@ class AbortedTransactionTest {
 
     /** The interactive mysql program sends this query after USE, and ignores its error. */
     @Test
-    @ExpectedFailure(issue = "name_completion_commits_half_transaction", message = "the inserted seats.*\"3\"")
     void ignoredErrorOfAQueryForColumnNamesCommitsNothing() {
         var _ = router.tryRequest(writer, "SELECT * FROM `seat` LIMIT 0");
         var _ = router.tryRequest(writer, "INSERT INTO shop.seat VALUES (3, 100); COMMIT");

@@ -8,6 +8,9 @@ import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Limit;
+import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
@@ -137,8 +140,21 @@ public record Plan(
     }
 
     /** Returns whether the statement can roll its transaction back in MySQL. Clients may ignore the errors of others. */
-    public boolean canFailTransaction() {
-        return commitsFirst || changesData() || (!tableUses.isEmpty() && !readsOnlyMetadata());
+    public boolean canFailTransaction(@Nullable Object[] parameters) {
+        return commitsFirst
+                || changesData()
+                || (!tableUses.isEmpty() && !readsOnlyMetadata() && !hasZeroLimit(parameters));
+    }
+
+    /** Clients send such a query for its column names. */
+    private boolean hasZeroLimit(@Nullable Object[] parameters) {
+        Limit limit = syntax instanceof Query query ? query.limit() : null;
+        if (limit == null) {
+            return false;
+        }
+        return limit.rowCount() instanceof ExpressionNode.Parameter parameter
+                ? parameters[parameter.index()] instanceof Long rowCount && rowCount == 0
+                : limit.rowCount().equals(ExpressionNode.Literal.ofInteger(0));
     }
 
     public boolean readsOnlyMetadata() {
