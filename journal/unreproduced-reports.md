@@ -58,7 +58,11 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - At a load average of 130 to 175, `NodeCrashTest` left requests unfinished, `BlipTest` with nine nodes lost connections, and the write stop of `GaleraMigrationTest` took 10.7 s instead of under 10. The queues of `BlipTest` were full before its faults.
 - A starved history with DDL and table locks had 1213s for lock cycles. Seven 1213s under `KILL QUERY` and faults are unexplained.
 - With a node of release 0.2.0, a killed `BEGIN` or `COMMIT` returned 1317 but committed. Large writes through a router of that release twice got 1213 in a blip.
-- The row locks of a routed transaction that cannot move lasted for seconds after its node had restarted.
+- Under routed faults, one `UPDATE` and one `COMMIT` of a sale, and one `DELETE` of children, got 1213.
+- `TIME` parameters beside dates, `TRIM` of a stream and `ZEROFILL` in `CASE` may differ from MySQL.
+- Two of 71 dumps under faults and DDL exited with status 2.
+- A routed holder of a named lock was closed during its node's graceful stop.
+- On overloaded cores, one reboot of nine nodes took over 90 s, and a benchmark had 119,473 failed requests with correct data.
 - Unlike in MySQL, `HAVING (SELECT alias)` is sometimes accepted, a binary `? COLLATE utf8mb4_bin` gets 1253, invalid bytes give other results in `NULLIF` and `LOWER`, and strict mode refuses `'053880179051231eabc'` as a `TIME`.
 
 ## Only read in the code, and not tried
