@@ -37,7 +37,10 @@ class FullVolumeTest {
     /** Each batch has 2 MB of rows. */
     private static final int MIN_BATCH_COUNT = 60;
 
+    private static final int REFILL_COUNT = 15;
     private static final int TABLE_FULL = 1114;
+    private static final String INSERT_TICKETS =
+            "INSERT INTO shop.ticket SELECT NULL, id, RANDOM_BYTES(1000) FROM shop.customer";
     private static final String DELETE_CUSTOMERS = "DELETE FROM shop.customer LIMIT 40";
 
     private final Closer closer = Closer.create();
@@ -98,6 +101,7 @@ class FullVolumeTest {
     @ExpectedFailure(issue = "old_snapshot_limits_deletions_on_full_disk", message = "the remaining customers")
     void allRowsAreDeletedBesideAnOldTransaction() throws Exception {
         fillVolumeWithTickets();
+        refillVolumeAfterCompactions();
 
         deleteUnderSnapshotUntilRefused(DELETE_CUSTOMERS);
 
@@ -120,7 +124,17 @@ class FullVolumeTest {
         executeSql(node, """
                 CREATE TABLE shop.ticket (id BIGINT AUTO_INCREMENT PRIMARY KEY, customer_id INT, image BLOB,
                     FOREIGN KEY (customer_id) REFERENCES shop.customer (id) ON DELETE SET NULL)""");
-        fillVolume("INSERT INTO shop.ticket SELECT NULL, id, RANDOM_BYTES(1000) FROM shop.customer");
+        fillVolume(INSERT_TICKETS);
+    }
+
+    /** A backlog of compaction can cause a refusal while the volume has room for a second version of every ticket. */
+    private void refillVolumeAfterCompactions() throws Exception {
+        try (Connection connection = Operator.openConnection(node)) {
+            for (int attempt = 0; attempt < REFILL_COUNT; attempt++) {
+                Thread.sleep(1000);
+                repeatUntilRefused(connection, INSERT_TICKETS);
+            }
+        }
     }
 
     /** The first refusals end with the backlog of compaction. */
