@@ -41,7 +41,6 @@ final class SpaceGovernor implements AutoCloseable {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("store-space").factory());
     private final SpaceReclaimer reclaimer = new SpaceReclaimer();
-    private final Level0Compactor level0Compactor = new Level0Compactor();
     private final File directory;
     private final RocksSettings settings;
     private final Supplier<Database> databases;
@@ -121,7 +120,6 @@ final class SpaceGovernor implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
-        level0Compactor.close();
     }
 
     private void runPeriodicCheck() {
@@ -170,9 +168,6 @@ final class SpaceGovernor implements AutoCloseable {
         if (suspendedDatabase != database) {
             limitConcurrency(database, rocks);
             reclaimer.adjustCompaction(rocks, space);
-            if (reclaimer.hasDisabledCompactions(rocks)) {
-                level0Compactor.startCompactionIfDue(database, space);
-            }
         }
         return usableBytes;
     }

@@ -158,11 +158,6 @@ final class SpaceReclaimer {
         return hasReleased;
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    synchronized boolean hasDisabledCompactions(RocksDB rocks) {
-        return rocks == configuredDatabase && areCompactionsDisabled;
-    }
-
     synchronized boolean hasUnreclaimedData() {
         return !retainedDeletions.isEmpty() || hasPendingDeletions || sinceStart != null;
     }

@@ -98,6 +98,7 @@ class DroppedTableSpaceTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "dropped_table_under_snapshot_stops_updates", message = "the update is accepted")
     void smallTableIsUpdatedWhileASnapshotKeepsALargeDroppedOne(@TempDir Path directory) throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         LocalCluster cluster = Operator.createCluster(directory, 1);
