@@ -21,7 +21,7 @@ statement must read no column that a foreign key can update. Its subqueries must
 `WriteStatementTest.deletionKeepsARowThatItHasNotSelected` and `WriteDifferentialTest.deletionRefillsItsLimitOnlyIfMySqlDoesNotSort`.
 
 Of 500 random deletions, 459 left the same rows as MySQL 8.4. The others do not search again. In most of them MySQL sorted, and then deleted
-fewer rows than both the condition and the limit allow, which is [not imitated](bug-sorted-delete-passes-cascaded-row.md).
+fewer rows than both the condition and the limit allow, which is [imitated only in part](bug-sorted-delete-passes-cascaded-row.md).
 
 ## Cost
 

@@ -11,9 +11,9 @@ the name. It stays, because a missing table or column is the more common error.
 **Fix.** The checks that MySQL's parser makes throw `ParsePhaseException`, so the origin of an error decides. `ParsePhaseChecks` makes those of table names and columns
 during planning. As in MySQL, they now also fail a statement with `IF EXISTS` or `IF NOT EXISTS`.
 
-**Still open.** An unknown character set or collation may be one that only MySQL has, and an early error would fail a `CREATE TABLE IF NOT EXISTS` that works today.
-The length of a column name, and a literal default of a `TEXT` column, which depends on `sql_mode`, are still checked during execution.
+They also cover character sets, collations, the length of a column name, and a literal default of a `TEXT` column in strict mode. `CREATE TABLE IF NOT EXISTS`
+of an existing table still ignores the names and defaults that only MySQL or MariaDB may accept, because applications repeat that statement at each start.
 
-**Tests.** `invalidDefinitionCommitsImplicitlyAsInMySql` in `DefinitionLockComparisonTest` and, for the rest, in `DefinitionKnownIssuesTest`.
+**Tests.** `invalidDefinitionCommitsImplicitlyAsInMySql` and `invalidStatementLeavesTheTransactionOpen` in `DefinitionLockComparisonTest`.
 
 **Cost.** Invalid definitions with `IF NOT EXISTS` now fail, as in MySQL. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).

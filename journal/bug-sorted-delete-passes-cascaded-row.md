@@ -1,4 +1,4 @@
-# A sorted DELETE continues after a cascaded row, unlike MySQL (open)
+# A sorted DELETE continues after a cascaded row, unlike MySQL (partly fixed)
 
 **Found by** an independent test of [a fix of `DELETE` with `LIMIT`](bug-delete-limit-counts-cascaded-rows.md). It is older than that fix.
 
@@ -7,6 +7,12 @@ Of 1,200 random deletions, 39 deleted a row that MySQL kept.
 
 **Cause.** MySQL appears to end the statement, without an error, at the first sorted row that no longer exists. BlipDB skips that row.
 
-**Open.** No fix was tried. MySQL's answer depends on whether its plan sorts.
+**Fix.** With `LIMIT`, the statement ends at that row if every plan of MySQL sorts: a key of the order is in no index, and no equality can make it constant.
+Of 1,200 other random deletions with `ORDER BY` and `LIMIT`, 295 deleted a row that MySQL kept before the fix, and 53 after it. Four deleted fewer, both times.
 
-**Test.** `DifferentialTest.sortedDeletionEndsAtACascadedRow`, an expected failure.
+**Open.** With an indexed order, MySQL's cost estimates decide whether it sorts, and a wrong guess would leave rows that it deletes. Without `LIMIT` it also ends early, even
+for `DELETE FROM t ORDER BY id`. That is not imitated: it leaves matching rows, which MariaDB and release 0.2.0 delete.
+
+**Tests.** `sortedDeletionEndsAtACascadedRow` in `DifferentialTest` and, as an expected failure, `sortedDeletionWithoutALimitEndsAtACascadedRow`.
+
+**Cost.** As in MySQL, such a statement can delete fewer rows than its limit while others still match.

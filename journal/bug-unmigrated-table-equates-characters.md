@@ -11,15 +11,19 @@ The table's keys were built by the old rules, and have room for only one of the 
 
 If MySQL's rules would distinguish the two keys, `REPLACE` and upserts fail with 1062, as `INSERT` does, and the existing row stays.
 
+`UPDATE` and `DELETE` fail with 1235 at a row that matches their `WHERE` clause only by the old rules. `MigratedConditionCheck` evaluates each deterministic
+condition on one table again, with MySQL's collations. Skipping the row would silently omit the write of a row that the same condition has just read.
+
 ## Still open
 
-A condition such as `name = 'O’Brien'` finds the other row, also in `UPDATE` and `DELETE`. Checking it again by the new rules was rejected:
-foreign keys, ranges and groups would keep the old ones, so a child could fail to join its own parent. The migration ends this by itself.
+Queries find the other row, and so do the subqueries, `ON` clauses and comparisons between two unmigrated tables in a write. Foreign keys keep the old
+rules, so a check there would refuse the join of a child with its own parent, which the manual's repair of a failed migration needs. The migration ends this by itself.
 
 ## Test
 
-`CollationMigrationTest.writeDoesNotOverwriteARowThatOnlyVersion1Equates`. The expected failure in `UpgradeKnownIssuesTest` now uses `DELETE`.
+`writeDoesNotOverwriteARowThatOnlyVersion1Equates` and `writeRefusesARowThatOnlyVersion1Selects` in `CollationMigrationTest`. The expected failure in `UpgradeKnownIssuesTest` now uses a subquery.
 
 ## Cost
 
-An application that relied on the old equality gets 1062 until the table is migrated, and a second row afterwards. Speed was not measured.
+An application that relied on the old equality gets 1062 or 1235 until the table is migrated, and another row afterwards. Meanwhile a write evaluates
+such a condition once more for each matched row. Speed was not measured.

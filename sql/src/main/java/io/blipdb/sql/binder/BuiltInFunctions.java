@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import com.google.common.base.Ascii;
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -27,23 +28,35 @@ import io.blipdb.sql.function.temporal.DateFormatting;
 import io.blipdb.sql.function.temporal.FormattedDateParser;
 import io.blipdb.sql.function.temporal.TemporalFields;
 import io.blipdb.sql.function.temporal.TimeFunctions;
+import java.util.Set;
 
 /** The registry of all scalar functions. */
-final class BuiltInFunctions {
+public final class BuiltInFunctions {
     static final FunctionRegistry REGISTRY = createRegistry();
+    private static final Set<String> TEMPORAL_NAMES = createTemporalRegistry().getNames();
 
     private BuiltInFunctions() {}
 
-    private static FunctionRegistry createRegistry() {
+    /** Returns whether the function {@code name} takes or returns dates or times. */
+    public static boolean isTemporalFunction(String name) {
+        return TEMPORAL_NAMES.contains(Ascii.toLowerCase(name));
+    }
+
+    private static FunctionRegistry createTemporalRegistry() {
         FunctionRegistry registry = new FunctionRegistry();
-        ControlFlowFunctions.registerAll(registry);
-        SessionFunctions.registerAll(registry);
         ClockFunctions.registerAll(registry);
         TemporalFields.registerAll(registry);
         DateFormatting.registerAll(registry);
         FormattedDateParser.registerAll(registry);
         CalendarFunctions.registerAll(registry);
         TimeFunctions.registerAll(registry);
+        return registry;
+    }
+
+    private static FunctionRegistry createRegistry() {
+        FunctionRegistry registry = createTemporalRegistry();
+        ControlFlowFunctions.registerAll(registry);
+        SessionFunctions.registerAll(registry);
         MathFunctions.registerAll(registry);
         RoundingFunctions.registerAll(registry);
         StringAssembly.registerAll(registry);

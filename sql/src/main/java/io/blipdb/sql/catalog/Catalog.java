@@ -86,7 +86,7 @@ public final class Catalog {
         return temporary != null ? temporary : objects.tables.get(name);
     }
 
-    /** Returns the base table, or throws error 1049, 1146 or, for a view, 1347. */
+    /** Returns the base table, or throws error 1049, 1109, 1146 or, for a view, 1347. */
     public Table getTable(QualifiedName name) {
         Table table = findTable(name);
         if (table != null) {
@@ -95,7 +95,7 @@ public final class Catalog {
         if (objects.views.containsKey(name)) {
             throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "BASE TABLE");
         }
-        throw new MissingTableException(getDatabase(name.database()).name(), name.name());
+        throw MissingTableException.createError(name, findDatabase(name.database()) != null);
     }
 
     public Collection<View> getViews() {

@@ -33,19 +33,4 @@ class DefinitionKnownIssuesTest {
                 LOCK TABLES seat WRITE, ticket READ;
                 %s""".formatted(rename));
     }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"(note TEXT CHARSET missing)", "(note TEXT DEFAULT 'x')"})
-    @ExpectedFailure(
-            issue = "invalid_ddl_commits_unlike_mysql",
-            message = "MySQL: (error \\d+) \\[[01]], BlipDB: \\1 \\[[01]]")
-    void invalidDefinitionCommitsImplicitlyAsInMySql(String definition) throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            String error = session.executeScript(
-                    "CREATE TABLE seat (id INT); BEGIN; INSERT INTO seat VALUES (1); CREATE TABLE report "
-                            + definition);
-            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
-        });
-    }
 }

@@ -96,6 +96,11 @@ class DefinitionLockComparisonTest {
                 "LOCK TABLES draft WRITE, draft READ",
                 "LOCK TABLES draft WRITE, draft AS source READ",
                 "LOCK TABLES draft WRITE; SELECT * FROM performance_schema.missing",
+                "LOCK TABLES draft WRITE; SELECT * FROM information_schema.missing",
+                "LOCK TABLES draft WRITE; SELECT * FROM sys.missing",
+                "LOCK TABLES draft WRITE; SELECT * FROM missing.missing",
+                "LOCK TABLES draft WRITE; UNLOCK TABLES; SELECT * FROM INFORMATION_SCHEMA.missing",
+                "LOCK TABLES draft WRITE; UNLOCK TABLES; SELECT * FROM missing.missing",
                 "LOCK TABLES draft WRITE; SELECT * FROM missing"
             })
     void lockTablesRefusesWhatMySqlRefuses(String script) throws Exception {
@@ -155,6 +160,16 @@ class DefinitionLockComparisonTest {
                 "(id INT NOT NULL DEFAULT NULL)",
                 "(id INT ON UPDATE NOW())",
                 "(id INT, CHECK (id > DATE'x'))",
+                "(note TEXT CHARSET missing)",
+                "(note TEXT COLLATE missing)",
+                "(id INT) CHARSET missing",
+                "(note TEXT, CHECK (note COLLATE missing = 'a'))",
+                "(note TEXT AS (CONVERT('a' USING missing)))",
+                "(note TEXT DEFAULT 'x')",
+                "(note JSON DEFAULT '{}')",
+                "(note TEXT DEFAULT NULL, remark TEXT DEFAULT ('x'))",
+                "(`id ` INT)",
+                "(a1234567890123456789012345678901234567890123456789012345678901234 INT)",
                 "LIKE ``"
             })
     void invalidDefinitionCommitsImplicitlyAsInMySql(String definition) throws Exception {
@@ -163,6 +178,23 @@ class DefinitionLockComparisonTest {
             String error = session.executeScript(
                     "CREATE TABLE seat (id INT); BEGIN; INSERT INTO seat VALUES (1); CREATE TABLE report "
                             + definition);
+            return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE IF NOT EXISTS report (note TEXT CHARSET missing)",
+                "ALTER TABLE seat ADD note TEXT DEFAULT 'x'",
+                "ALTER TABLE seat CONVERT TO CHARACTER SET missing",
+                "ALTER DATABASE COLLATE missing"
+            })
+    void invalidStatementLeavesTheTransactionOpen(String ddl) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            String error =
+                    session.executeScript("CREATE TABLE seat (id INT); BEGIN; INSERT INTO seat VALUES (1); " + ddl);
             return error + " " + session.executeScript("ROLLBACK; SELECT COUNT(*) FROM seat");
         });
     }

@@ -248,13 +248,34 @@ class DifferentialTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "sorted_delete_passes_cascaded_row", message = "(?s)1 differences.*DELETE FROM t")
     void sortedDeletionEndsAtACascadedRow() throws IOException {
+        List<String> statements = new ArrayList<>(
+                List.of(
+                        "CREATE TABLE t (id INT PRIMARY KEY, p INT, v INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)"));
+        for (String selection : List.of(
+                "ORDER BY v LIMIT 3",
+                "ORDER BY v DESC LIMIT 3",
+                "ORDER BY id, v LIMIT 100",
+                "WHERE v > 0 ORDER BY id + 1 LIMIT 3",
+                "WHERE id IN (SELECT id FROM (SELECT id FROM t LIMIT 9) ids) ORDER BY v LIMIT 3",
+                "ORDER BY id LIMIT 3")) {
+            statements.addAll(List.of(
+                    "INSERT INTO t VALUES (1, NULL, 1), (2, 1, 2), (3, NULL, 3), (4, NULL, 4)",
+                    "DELETE FROM t " + selection,
+                    "SELECT id FROM t ORDER BY id",
+                    "DELETE FROM t"));
+        }
+        compareScript("limited_deletion", statements.toArray(String[]::new));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "sorted_delete_passes_cascaded_row", message = "(?s)1 differences.*DELETE FROM t")
+    void sortedDeletionWithoutALimitEndsAtACascadedRow() throws IOException {
         compareScript(
                 "sorted_deletion",
                 "CREATE TABLE t (id INT PRIMARY KEY, p INT, v INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)",
                 "INSERT INTO t VALUES (1, NULL, 1), (2, 1, 2), (3, NULL, 3), (4, NULL, 4)",
-                "DELETE FROM t ORDER BY v LIMIT 3");
+                "DELETE FROM t ORDER BY v");
     }
 
     private void compareScript(String databaseName, String... statements) throws IOException {

@@ -88,8 +88,11 @@ class UpgradeKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "unmigrated_table_equates_characters", message = "the names.*could not find.*O'Brien")
     void deleteKeepsARowWithAnotherApostrophe() {
-        Response names = cluster.executeScript(
-                first, "DELETE FROM shop.customer WHERE name = 'O’Brien'; SELECT * FROM shop.customer");
+        cluster.executeScript(
+                first, "CREATE TABLE shop.erasure (name VARCHAR(20)); INSERT INTO shop.erasure VALUES ('O’Brien')");
+
+        tryStatement(first, "DELETE FROM shop.customer WHERE name IN (SELECT name FROM shop.erasure)");
+        Response names = cluster.executeStatement(first, "SELECT * FROM shop.customer");
 
         assertThat(names.listKeys()).as("the names").contains("O'Brien");
     }
@@ -176,7 +179,6 @@ class UpgradeKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "earlier_index_differs_from_scan", message = "the rows of the index")
     void earlierFunctionalIndexFindsTheRowsOfAScan() {
         cluster.executeScript(first, """
                 CREATE TABLE shop.sale (name VARCHAR(9), hold JSON, KEY by_hold ((JSON_VALUE(hold, '$' RETURNING TIME))));

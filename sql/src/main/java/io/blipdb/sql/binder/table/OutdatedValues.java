@@ -3,6 +3,7 @@ package io.blipdb.sql.binder.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import io.blipdb.sql.binder.BuiltInFunctions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
@@ -53,6 +54,10 @@ public final class OutdatedValues {
             return true;
         }
         List<ExpressionNode> nodes = TableExpressions.listNodes(text);
+        if (mayParseTemporalText(
+                nodes, streamOperands(column, table).map(Column::type).toList())) {
+            return true;
+        }
         return nodes.stream()
                                 .filter(ExpressionNode.ColumnReference.class::isInstance)
                                 .count()
@@ -60,6 +65,32 @@ public final class OutdatedValues {
                 && nodes.stream()
                         .anyMatch(node ->
                                 node instanceof ExpressionNode.FunctionCall call && JsonText.isResultOf(call.name()));
+    }
+
+    /** The rules of version 3 parse malformed dates and times differently, which only the values of a row can reveal. */
+    private static boolean mayParseTemporalText(List<ExpressionNode> nodes, List<SqlType> operandTypes) {
+        return operandTypes.stream().anyMatch(type -> !type.isNumeric() && !type.isTemporal())
+                && (operandTypes.stream().anyMatch(SqlType::isTemporal)
+                        || nodes.stream().anyMatch(OutdatedValues::isTemporalOperation));
+    }
+
+    private static boolean isTemporalOperation(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.DateArithmetic _, ExpressionNode.Extract _, ExpressionNode.TimestampDifference _ ->
+                true;
+            case ExpressionNode.FunctionCall call -> BuiltInFunctions.isTemporalFunction(call.name());
+            case ExpressionNode.Cast cast ->
+                switch (cast.type().name()) {
+                    case DATE, TIME, DATETIME, TIMESTAMP -> true;
+                    default -> false;
+                };
+            case ExpressionNode.Literal literal ->
+                switch (literal.kind()) {
+                    case DATE, TIME, TIMESTAMP -> true;
+                    default -> false;
+                };
+            default -> false;
+        };
     }
 
     /**

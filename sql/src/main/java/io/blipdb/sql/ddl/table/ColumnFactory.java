@@ -96,7 +96,7 @@ final class ColumnFactory {
             }
             return ValueSource.NONE;
         }
-        if (type.isLargeObject() || type.kind() == TypeKind.JSON) {
+        if (refusesLiteralDefault(type)) {
             if (context.isStrict()) {
                 throw new SqlException(ErrorCode.BLOB_CANT_HAVE_DEFAULT, column.name());
             }
@@ -111,6 +111,11 @@ final class ColumnFactory {
                 literalValue,
                 takesConnectionBytes ? Values.inferType(literalValue, getConnectionCollation(context)) : literal.type(),
                 context);
+    }
+
+    /** Returns whether a literal default other than NULL is error 1101 for {@code type} in strict mode. */
+    static boolean refusesLiteralDefault(SqlType type) {
+        return type.isLargeObject() || type.kind() == TypeKind.JSON;
     }
 
     private static Collation getConnectionCollation(EvaluationContext context) {

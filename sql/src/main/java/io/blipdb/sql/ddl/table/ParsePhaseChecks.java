@@ -5,6 +5,7 @@ import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -17,13 +18,27 @@ import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the errors in the names and columns of a statement that MySQL reports before its implicit commit. */
 public final class ParsePhaseChecks {
-    private ParsePhaseChecks() {}
+    private static final Set<ErrorCode> USED_DEFINITION_ERRORS =
+            Set.of(ErrorCode.UNKNOWN_CHARACTER_SET, ErrorCode.UNKNOWN_COLLATION, ErrorCode.BLOB_CANT_HAVE_DEFAULT);
 
-    public static void checkStatement(Statement statement) {
+    private final boolean isStrict;
+    private final boolean isDefinitionUsed;
+
+    /**
+     * @param isDefinitionUsed false if the statement's columns and options will be ignored, as for an existing table. They
+     *     may then have the character sets, collations and defaults that only MySQL or MariaDB accepts.
+     */
+    public ParsePhaseChecks(boolean isStrict, boolean isDefinitionUsed) {
+        this.isStrict = isStrict;
+        this.isDefinitionUsed = isDefinitionUsed;
+    }
+
+    public void checkStatement(Statement statement) {
         switch (statement) {
             case SchemaStatement.CreateTable create -> {
                 checkName(create.name());
@@ -36,7 +51,7 @@ public final class ParsePhaseChecks {
             }
             case SchemaStatement.AlterTable alter -> {
                 checkName(alter.name());
-                alter.actions().forEach(ParsePhaseChecks::checkAction);
+                alter.actions().forEach(this::checkAction);
             }
             case SchemaStatement.RenameTable(List<SchemaStatement.TableRename> renames) ->
                 renames.forEach(rename -> {
@@ -47,17 +62,22 @@ public final class ParsePhaseChecks {
             case SchemaStatement.CreateView create -> checkName(create.name());
             case SchemaStatement.DropTable drop -> drop.names().forEach(ParsePhaseChecks::checkName);
             case SchemaStatement.DropView drop -> drop.names().forEach(ParsePhaseChecks::checkName);
+            case SchemaStatement.CreateDatabase create -> runCheck(() -> checkOptions(create.options()));
+            case SchemaStatement.AlterDatabase alter -> runCheck(() -> checkOptions(alter.options()));
             case SessionStatement.LockTables lock -> lock.locks().forEach(item -> checkName(item.table()));
             default -> {}
         }
     }
 
-    private static void checkAction(AlterAction action) {
+    private void checkAction(AlterAction action) {
         switch (action) {
             case AlterAction.RenameTo rename -> checkName(rename.newName());
             case AlterAction.AddColumn add -> runCheck(() -> checkElement(add.column()));
             case AlterAction.ChangeColumn change -> runCheck(() -> checkElement(change.column()));
             case AlterAction.AddConstraint add -> runCheck(() -> checkElement(add.constraint()));
+            case AlterAction.ConvertCharacterSet convert ->
+                runCheck(() ->
+                        DataTypes.resolveCollation(convert.characterSet(), convert.collation(), Collation.DEFAULT));
             case AlterAction.SetOptions set -> runCheck(() -> checkOptions(set.options()));
             default -> {}
         }
@@ -71,10 +91,13 @@ public final class ParsePhaseChecks {
         DataTypes.resolveCollation(options.characterSet(), options.collation(), Collation.DEFAULT);
     }
 
-    private static void checkElement(TableElement element) {
+    private void checkElement(TableElement element) {
         if (element instanceof TableElement.CheckDefinition check) {
             checkLiterals(check.condition());
         } else if (element instanceof TableElement.ColumnDefinition column) {
+            if (column.name().length() > SqlText.MAX_NAME_LENGTH) {
+                throw new ParsePhaseException(ErrorCode.TOO_LONG_IDENT, column.name());
+            }
             SqlType type = ColumnFactory.resolveType(column, Collation.DEFAULT);
             StoredExpression value = column.defaultValue();
             checkLiterals(value);
@@ -84,24 +107,37 @@ public final class ParsePhaseChecks {
                     && !column.autoIncrement()
                     && column.generatedAs() == null) {
                 ColumnFactory.checkDefaultKeyword(value, column.name(), type, !Boolean.FALSE.equals(column.nullable()));
+                if (isStrict
+                        && ColumnFactory.refusesLiteralDefault(type)
+                        && !value.expression().equals(ExpressionNode.Literal.NULL)) {
+                    throw new SqlException(ErrorCode.BLOB_CANT_HAVE_DEFAULT, column.name());
+                }
             }
         }
     }
 
     private static void checkLiterals(@Nullable StoredExpression expression) {
         if (expression != null) {
-            TableExpressions.listNodes(expression.text()).stream()
-                    .filter(ExpressionNode.Literal.class::isInstance)
-                    .forEach(literal -> TableExpressions.bindNode(literal, List.of()));
+            for (ExpressionNode node : TableExpressions.listNodes(expression.text())) {
+                switch (node) {
+                    case ExpressionNode.Literal _ -> TableExpressions.bindNode(node, List.of());
+                    case ExpressionNode.Collate collate -> Collation.forName(collate.collation());
+                    case ExpressionNode.Cast cast ->
+                        TableExpressions.bindNode(
+                                new ExpressionNode.Cast(ExpressionNode.Literal.NULL, cast.type()), List.of());
+                    default -> {}
+                }
+            }
         }
     }
 
-    /** Leaves every error of {@code check} other than a {@link ParsePhaseException} to the statement's execution. */
-    private static void runCheck(Runnable check) {
+    /** Leaves every error of {@code check} that MySQL's parser does not report to the statement's execution. */
+    private void runCheck(Runnable check) {
         try {
             check.run();
         } catch (SqlException error) {
-            if (error instanceof ParsePhaseException) {
+            if (error instanceof ParsePhaseException
+                    || (isDefinitionUsed && USED_DEFINITION_ERRORS.contains(error.getCode()))) {
                 throw error;
             }
         }

@@ -14,19 +14,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes.
- *
- * @param refillsLimit whether it has a LIMIT, and reads nothing that its cascades update, so that it can search again to
- *     replace those that its cascades have deleted
  */
 public record DeleteStatement(
         PlannedRows rows,
         List<Target> targets,
         boolean joined,
-        boolean refillsLimit,
+        CascadedRowAction cascadedRowAction,
         boolean ignore,
         ReturningClause returning)
         implements ExecutableStatement {
     public record Target(TargetSlots source, TableWriter writer) {}
+
+    /** What the statement does at a selected row that one of its cascades has deleted. */
+    public enum CascadedRowAction {
+        SKIP,
+        /** Searches again for another row, so that the cascaded one does not count towards the LIMIT. */
+        REPLACE,
+        /** Ends without an error, as MySQL does after a sort. */
+        STOP
+    }
 
     /** Rows beyond this size in all are read a second time, so that a deletion needs no memory for their values. */
     private static final long MAX_BUFFERED_VALUE_BYTES = 32 << 10;
@@ -65,13 +71,16 @@ public record DeleteStatement(
                 TableWriter writer = deletion.writer();
                 StoredRow row = readCurrentRow(deletion, context);
                 if (row == null) {
+                    if (cascadedRowAction == CascadedRowAction.STOP) {
+                        break;
+                    }
                     cascadedCount++;
                 } else if (context.tryWrite(() -> writer.deleteRow(row, context))) {
                     deletedCount++;
                     returning.addRow(row.values(), rows.frameSize(), statement, sink);
                 }
             }
-            deletions = refillsLimit && cascadedCount > 0
+            deletions = cascadedRowAction == CascadedRowAction.REPLACE && cascadedCount > 0
                     ? collectDeletions(statement).stream().limit(cascadedCount).toList()
                     : List.of();
         }

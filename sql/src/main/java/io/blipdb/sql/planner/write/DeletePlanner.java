@@ -8,10 +8,12 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.DeleteStatement;
+import io.blipdb.sql.executor.write.DeleteStatement.CascadedRowAction;
 import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.executor.write.ReturningClause;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.OrderItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
@@ -21,8 +23,12 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Plans DELETE from one or several tables. */
 final class DeletePlanner {
@@ -43,11 +49,65 @@ final class DeletePlanner {
                 planner.plan(delete.where(), delete.orderBy(), delete.limit()),
                 targets,
                 TargetTables.isJoin(delete.tables()),
-                delete.limit() != null
-                        && refillsLimit(
-                                delete, sources.getFirst(), targets.getFirst().writer(), planner, context),
+                chooseCascadedRowAction(
+                        delete, sources.getFirst(), targets.getFirst().writer(), planner, context),
                 delete.ignore(),
                 returning);
+    }
+
+    /** Without a LIMIT every matching row is deleted, although MySQL also ends such a statement early after a sort. */
+    private static CascadedRowAction chooseCascadedRowAction(
+            Delete delete, SourceTable source, TableWriter writer, RowSourcePlanner planner, PlanningContext context) {
+        if (delete.limit() == null || !writer.cascadesToItself()) {
+            return CascadedRowAction.SKIP;
+        }
+        if (source.getView() == null
+                && delete.orderBy().stream()
+                        .anyMatch(item -> requiresSort(item.expression(), delete.where(), writer.getTable()))) {
+            return CascadedRowAction.STOP;
+        }
+        return refillsLimit(delete, source, writer, planner, context)
+                ? CascadedRowAction.REPLACE
+                : CascadedRowAction.SKIP;
+    }
+
+    /** Returns whether every plan of MySQL sorts by {@code key}: no index has it, and {@code where} cannot make it constant. */
+    private static boolean requiresSort(ExpressionNode key, @Nullable ExpressionNode where, Table table) {
+        Set<Integer> positions = findColumnPositions(key, table);
+        Set<Integer> indexedPositions = table.getIndexes().stream()
+                .flatMap(index -> index.getColumnPositions().stream())
+                .collect(Collectors.toSet());
+        boolean mayBeIndexed = key instanceof ExpressionNode.ColumnReference
+                ? indexedPositions.containsAll(positions)
+                : indexedPositions.stream().map(table.getColumns()::get).anyMatch(Column::isGenerated);
+        return !positions.isEmpty()
+                && !mayBeIndexed
+                && (where == null
+                        || !ExpressionNodes.containsMatch(
+                                where,
+                                node -> testsEquality(node)
+                                        && !Collections.disjoint(positions, findColumnPositions(node, table))));
+    }
+
+    private static boolean testsEquality(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.Comparison comparison ->
+                switch (comparison.operator()) {
+                    case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL -> true;
+                    default -> false;
+                };
+            case ExpressionNode.InList in -> in.values().size() == 1;
+            default -> node instanceof ExpressionNode.IsNull;
+        };
+    }
+
+    /** Returns the positions of the columns that {@code node} reads outside its subqueries. */
+    private static Set<Integer> findColumnPositions(ExpressionNode node, Table table) {
+        return node instanceof ExpressionNode.ColumnReference column
+                ? Set.of(table.findColumnPosition(column.name()))
+                : ExpressionNodes.getChildren(node).stream()
+                        .flatMap(child -> findColumnPositions(child, table).stream())
+                        .collect(Collectors.toSet());
     }
 
     /** Returns whether a second search of {@code source} is certain to find the rows that MySQL deletes next. */
@@ -56,8 +116,7 @@ final class DeletePlanner {
         Table table = writer.getTable();
         List<Integer> readPositions = ((StoredRelation) source.getRelation())
                 .listReadColumnNames().stream().map(table::findColumnPosition).toList();
-        return writer.cascadesToItself()
-                && planner.areSubqueriesRepeatable(
+        return planner.areSubqueriesRepeatable(
                         writer::mayChangeTable,
                         delete.with() == null && source.getView() == null
                                 ? new ChildRowSubqueries(writer, context)
@@ -79,7 +138,7 @@ final class DeletePlanner {
     }
 
     /**
-     * MySQL applies the LIMIT to a sort before it deletes a row. It needs none for the order of the primary key or its
+     * MySQL needs no sort for the order of the primary key or its
      * reverse, unless the condition lets it choose another index.
      */
     private static boolean isOrderedWithoutSort(Delete delete, Table table, List<Integer> readPositions) {

@@ -101,7 +101,7 @@ public final class StatementPlanner {
             PlanningMemory memory) {
         SessionPlanningContext context =
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
-        ParsePhaseChecks.checkStatement(syntax);
+        new ParsePhaseChecks(settings.sqlMode().isStrict(), !ignoresDefinition(syntax, context)).checkStatement(syntax);
         ExecutableStatement executable;
         try {
             executable = createExecutableOrDenyAccess(syntax, context, request);
@@ -136,6 +136,24 @@ public final class StatementPlanner {
                 new WorkHistory(),
                 new PlanReservation(MemoryAccount.STATEMENT_POOL, memory.estimatePlanBytes()),
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
+    }
+
+    /** Returns whether {@code syntax} may succeed without a use of its columns and options. */
+    private static boolean ignoresDefinition(Statement syntax, PlanningContext context) {
+        if (SystemSchemaRestore.replacesStatement(syntax, context.getDefaultDatabase())) {
+            return true;
+        }
+        if (!(syntax instanceof SchemaStatement.CreateTable create)
+                || create.ifExists() != SchemaStatement.ExistingTableAction.KEEP) {
+            return false;
+        }
+        String database = create.name().database() != null ? create.name().database() : context.getDefaultDatabase();
+        if (database == null) {
+            return false;
+        }
+        var name = new QualifiedName(database, create.name().name());
+        return context.getCatalog().findTable(name) != null
+                || context.getCatalog().findView(name) != null;
     }
 
     private ExecutableStatement createExecutableOrDenyAccess(

@@ -98,6 +98,29 @@ class CollationMigrationTest {
         assertThat(client.query("SELECT n FROM t")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM t WHERE name = %s",
+                "DELETE IGNORE FROM t WHERE name IN ('Ann', %s) ORDER BY n LIMIT 5",
+                "DELETE FROM t WHERE n = 1 AND LOWER(name) LIKE %s",
+                "DELETE t FROM t JOIN t other USING (n) WHERE t.name = %s",
+                "UPDATE t SET n = n + 1 WHERE name = %s",
+                "UPDATE t SET name = 'Bob' WHERE %s = name OR n = 0",
+                "UPDATE names SET n = 2 WHERE name = %s"
+            })
+    void writeRefusesARowThatOnlyVersion1Selects(String statement) {
+        createAtVersion1("CREATE TABLE t (name VARCHAR(12) PRIMARY KEY, n INT)");
+        client.execute("CREATE VIEW names AS SELECT * FROM t");
+        client.execute("INSERT INTO t VALUES ('Ann', 5), (" + STRAIGHT + ", 1)");
+
+        assertThat(client.getErrorNumber(statement.formatted(CURLY))).isEqualTo(1235);
+        assertThat(client.query("SELECT CONCAT(name, n) FROM t")).containsExactly("Ann5", "O'Brien1");
+
+        client.execute(statement.formatted("'ó''brien'"));
+        assertThat(client.query("SELECT CONCAT(name, n) FROM t")).doesNotContain("O'Brien1");
+    }
+
     @Test
     void writesBetweenBatchesAndChangesOfRunnerLoseNothing() {
         createAtVersion1(

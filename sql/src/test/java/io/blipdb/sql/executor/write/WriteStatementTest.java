@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@link WriteDifferentialTest} cannot compare: the OK packet, privileges and intended differences. */
 class WriteStatementTest {
@@ -82,6 +83,14 @@ class WriteStatementTest {
         connection.execute("DELETE FROM post " + selection);
 
         assertThat(connection.query("SELECT id FROM post")).containsExactly("3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DEFAULT 'x'", "COLLATE utf8mb4_nopad_bin"})
+    void existingTableIgnoresAnAttributeThatOnlyMariaDbAccepts(String attribute) {
+        connection.execute("CREATE TABLE IF NOT EXISTS t (note TEXT " + attribute + ")");
+
+        assertThat(connection.queryRow("SHOW CREATE TABLE t")).doesNotContain("note");
     }
 
     @Test
