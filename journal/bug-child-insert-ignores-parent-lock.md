@@ -12,19 +12,19 @@
 conflicts only with the parent lock of `FOR UPDATE` and `DELETE`. A waiter holds no part of a parent lock, so the child's writer can still update the parent.
 Certification rejects a child whose parent has such a lock, which covers autocommit statements.
 
-**Third fix.** A transaction that had updated the parent first still deleted a child that its count had missed. `CascadeGuard` makes that cascade a conflict, so the replay gives 1213 if
-a response differs. If the update is older than the certification window, any cascade is a conflict once the transaction has written a row with an uncommitted child.
-That does not cover an autocommit child whose node had not yet applied the update's lock.
+**Third fix.** A transaction that had updated the parent first still deleted a child that its count had missed. `CascadeGuard` made that cascade a conflict. An independent test showed that
+the child was still deleted after an `UPDATE` that changes nothing, after a change of the parent's key, by `REPLACE`, and by a `DELETE` of the children. The guard also gave
+a needless 1213 to a transaction that cannot be replayed and had not read the children.
 
-**Remains.** The count of a transaction that has updated the parent first. An `UPDATE` that waited for children would [deadlock two sales](bug-write-omits-parent-and-index-locks.md) that each insert a booking and then
-decrement its event. A wait at the later `FOR UPDATE` would deadlock with one such sale, which InnoDB does not.
+**Fourth fix.** Every write of a parent takes the parent lock, as in InnoDB. If it has waited for a child, the snapshot moves past that child where the earlier reads allow it.
+The exception is a transaction that has itself written a child of that row, since two such sales [would deadlock](bug-write-omits-parent-and-index-locks.md).
+For it `CascadeGuard` now checks every deletion of a key, whatever the statement. It reports a conflict only if both that key and a child of the parent were committed after an
+uncertified read, or if the certification window no longer tells. A guarded delta needs no guard, since the later reads of its transaction are certified.
 
-The loss also remains at `READ COMMITTED`, as an independent test of the third fix showed. `CascadeGuard` checks only the statement that deletes a parent key which an earlier statement wrote.
-The uncounted child is still deleted after an `UPDATE` that changes nothing, after a change of the parent's primary key, by `REPLACE` of the parent, and by a `DELETE` that names the child's table.
-On MySQL 8.4 the `UPDATE` waits and the count includes the child. At `REPEATABLE READ` these cases get 1213.
+**Remains.** In that exception a count can miss an uncommitted child. If the child's writer also updates the parent, it commits later and sees both.
 
 **Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent`, `UpdatedParentDeletionTest` and `ParentLockTest`, whose expected failure shows the rest.
 
 **Cost.** As in MySQL, the insert waits for an open `UPDATE` of its parent, unless that is a guarded delta, and two transactions that insert a child and then lock its parent deadlock.
-A request has one more lock for each parent, but there is no further round. Each write in a transaction searches the lock table once more.
-A transaction that cannot be replayed, as after `GET_LOCK`, gets 1213 for such a cascade even if it has not read the children. On MySQL it succeeds.
+A request has one more lock for each parent, but there is no further round.
+As in MySQL, an `UPDATE` of a parent waits for uncommitted children, and can deadlock with their writers over other rows. After an update lock it needs a further round.

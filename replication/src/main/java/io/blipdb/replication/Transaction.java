@@ -144,8 +144,8 @@ public interface Transaction extends AutoCloseable {
     void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds);
 
     /**
-     * With true, the EXCLUSIVE reads of a statement in a transaction of several also exclude the REFERENCED reads of other
-     * transactions, except on rows that an earlier statement has written. The default is false.
+     * With true, the EXCLUSIVE reads of a statement also exclude the REFERENCED reads of other transactions, except where
+     * the transaction writes a row to which it has referred itself. The default is false.
      */
     void setExcludesReferences(boolean excludesReferences);
 

@@ -6,73 +6,57 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * The UPDATE of a parent does not exclude the writers of its children, so one can commit after the transaction has read them.
- * A later DELETE of that parent must not cascade to such a child. It reports a conflict, and the replay verifies the reads.
+ * A transaction that holds a parent without its parent lock does not exclude the writers of its children, so one can commit
+ * after an uncertified read of them. The deletion of such a child reports a conflict, and the replay verifies the reads.
  */
 final class CascadeGuard {
-    /** The writes from {@code firstWriteIndex} on were made on the snapshot at {@code seqno}. */
-    private record WriteSnapshot(int firstWriteIndex, long seqno) {}
+    private static final long NO_READ = Long.MAX_VALUE;
 
-    private static final long NO_PARENT = Long.MAX_VALUE;
+    /** The {@link #createParentDeletion} of each such parent. */
+    private final Set<Access> parentDeletions = new HashSet<>();
 
-    private final List<WriteSnapshot> snapshots = new ArrayList<>(0);
+    /** The snapshot of the first statement with an uncertified read after the lock of such a parent. */
+    private long readSeqno = NO_READ;
 
-    /** The oldest snapshot on which an earlier statement wrote a row that the current one has deleted. */
-    private long parentSeqno = NO_PARENT;
+    private boolean hasUncertifiedRead;
 
-    /** Whether a written row had an uncommitted child. This decides for a write that is older than the window. */
-    private boolean hadUncommittedChild;
-
-    void recordUncommittedChild() {
-        hadUncommittedChild = true;
+    /** Records the exclusive {@code lock} of a possible parent, which does not exclude reference locks. */
+    void recordParent(Access lock) {
+        parentDeletions.add(createParentDeletion(lock));
     }
 
-    void recordWrite(int writeIndex, long snapshotSeqno) {
-        while (!snapshots.isEmpty() && snapshots.getLast().firstWriteIndex() >= writeIndex) {
-            snapshots.removeLast();
-        }
-        if (snapshots.isEmpty() || snapshots.getLast().seqno() != snapshotSeqno) {
-            snapshots.add(new WriteSnapshot(writeIndex, snapshotSeqno));
-        }
+    /** Returns an access that conflicts with the committed reference of each child of the rows of {@code lock}. */
+    static Access createParentDeletion(Access lock) {
+        return new Access(AccessKind.WRITE, lock.key(), lock.end(), ColumnMask.EXISTENCE);
     }
 
-    /** Records the deletion of {@code key}, which an earlier statement has written to {@code table}. */
-    void recordParentDeletion(byte[] key, TransactionTable table, long snapshotSeqno) {
-        int low = 0;
-        int high = snapshots.size() - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (table.findWrite(key, snapshots.get(middle).firstWriteIndex()) == null) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        long writeSeqno = snapshots.get(low).seqno();
-        if (writeSeqno < snapshotSeqno) {
-            parentSeqno = Math.min(parentSeqno, writeSeqno);
+    void recordUncertifiedRead() {
+        hasUncertifiedRead |= !parentDeletions.isEmpty();
+    }
+
+    void endStatement(TransactionSnapshot snapshot) {
+        if (hasUncertifiedRead && readSeqno == NO_READ) {
+            readSeqno = snapshot.getCurrent().getSeqno();
         }
     }
 
-    /** Throws CONFLICT if another transaction may have inserted {@code key} since the write of a deleted parent. */
+    /** Throws CONFLICT if both {@code key} and a child of a recorded parent may have been committed since the read. */
     void checkDeletion(byte[] key, ConflictWindow window) {
-        if (parentSeqno == NO_PARENT) {
-            return;
-        }
-        Access read = Access.ofKey(AccessKind.READ, key, ColumnMask.EXISTENCE);
-        if (window.hasConflict(read, parentSeqno) || (hadUncommittedChild && !window.coversAccess(read, parentSeqno))) {
+        if (readSeqno != NO_READ
+                && mayHaveConflict(Access.ofKey(AccessKind.READ, key, ColumnMask.EXISTENCE), window)
+                && parentDeletions.stream().anyMatch(deletion -> mayHaveConflict(deletion, window))) {
             throw new TransactionException(
                     TransactionException.Reason.CONFLICT,
-                    "A child row was committed between the update and the deletion of its parent",
+                    "A child row was committed after a read that followed the update of its parent",
                     Keys.getKeyspaceId(key));
         }
     }
 
-    void endStatement() {
-        parentSeqno = NO_PARENT;
+    private boolean mayHaveConflict(Access access, ConflictWindow window) {
+        return window.hasConflict(access, readSeqno) || !window.coversAccess(access, readSeqno);
     }
 }

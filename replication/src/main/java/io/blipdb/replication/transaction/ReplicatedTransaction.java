@@ -741,7 +741,12 @@ public final class ReplicatedTransaction implements Transaction {
             getData().getLocks().claimCurrentPlainReads();
             return AccessKind.READ;
         }
-        return ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
+        AccessKind kind =
+                ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
+        if (kind == null && data != null) {
+            data.getLocks().getCascadeGuard().recordUncertifiedRead();
+        }
+        return kind;
     }
 
     /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */

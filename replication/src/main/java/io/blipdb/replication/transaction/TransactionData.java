@@ -14,7 +14,6 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.CommitRequest;
-import io.blipdb.replication.lock.ReferenceLocks;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +33,6 @@ final class TransactionData implements TransactionLocks.Statement {
     private final TransactionLocks locks;
     private final UpdateLocks updateLocks;
     private final ReadCompactor readCompactor = new ReadCompactor();
-    private final CascadeGuard cascadeGuard = new CascadeGuard();
 
     /** Null once the writeset is encoded, so that a large transaction is not in memory twice. */
     private @Nullable TransactionTable table = new TransactionTable();
@@ -142,19 +140,7 @@ final class TransactionData implements TransactionLocks.Statement {
                     settings,
                     getTable().getEncodedBytes());
         }
-        if (value == null && settings.excludesReferences()) {
-            guardCascade(key);
-        }
         lockAndWrite(getTable().getEntry(key), AccessKind.WRITE, changedColumnMask, value, null);
-    }
-
-    /** Precedes the deletion of {@code key}, which may be both a child and a parent. */
-    private void guardCascade(byte[] key) {
-        cascadeGuard.checkDeletion(key, services.appliedState().getWindow());
-        if (getTable().findWrite(key, statementStartWriteCount) != null) {
-            cascadeGuard.recordParentDeletion(
-                    key, getTable(), snapshot.getCurrent().getSeqno());
-        }
     }
 
     boolean insertKey(byte[] key, byte[] value) {
@@ -170,9 +156,6 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     void writeIndexEntry(byte[] key, byte @Nullable [] value) {
-        if (value == null) {
-            cascadeGuard.checkDeletion(key, services.appliedState().getWindow());
-        }
         locks.getClaims()
                 .addIndexEntry(addWrite(getTable().getEntry(key), AccessKind.WRITE, ColumnMask.ALL, value, null));
         if (value != null) {
@@ -246,24 +229,10 @@ final class TransactionData implements TransactionLocks.Statement {
 
     void endStatement() {
         snapshot.closeCursors();
-        if (hasPassedReferenceLock()) {
-            cascadeGuard.recordUncommittedChild();
-        }
+        locks.getCascadeGuard().endStatement(snapshot);
         getTable().endStatement();
         statementStartWriteCount = getWriteCount();
         deletionWait = null;
-        cascadeGuard.endStatement();
-    }
-
-    /** Returns whether the statement has written a row on which another transaction still holds a reference lock. */
-    private boolean hasPassedReferenceLock() {
-        return hasOwnWrites()
-                && settings.hasLockOwner()
-                && settings.getLockOwner().holdsPromisedLocks()
-                && getAccesses().stream()
-                        .filter(access -> access.kind() == AccessKind.WRITE && access.end() == null)
-                        .map(ReferenceLocks::createParentLock)
-                        .anyMatch(lock -> services.locks().hasConflictingHolder(settings.getLockOwner(), lock));
     }
 
     /** Undoes the writes after the first {@code writeCount}. No reader has to wait for the inserts among them. */
@@ -278,7 +247,6 @@ final class TransactionData implements TransactionLocks.Statement {
     void discardStatement() {
         snapshot.closeCursors();
         locks.discardClaims();
-        cascadeGuard.endStatement();
         getTable().discardStatement();
     }
 
@@ -409,8 +377,10 @@ final class TransactionData implements TransactionLocks.Statement {
     @CanIgnoreReturnValue
     private Access addWrite(
             TableEntry entry, AccessKind kind, long columnMask, byte @Nullable [] value, @Nullable GuardedDelta delta) {
-        cascadeGuard.recordWrite(
-                getWriteCount(), snapshot.isPresent() ? snapshot.getCurrent().getSeqno() : 0);
+        if (value == null && kind == AccessKind.WRITE && entry.end == null) {
+            locks.getCascadeGuard()
+                    .checkDeletion(entry.key, services.appliedState().getWindow());
+        }
         Access access = getTable().addWrite(entry, kind, columnMask, value, delta);
         services.resources().getLimits().checkWritesetSize(getTable().getEncodedBytes(), 0);
         reserveMemory();

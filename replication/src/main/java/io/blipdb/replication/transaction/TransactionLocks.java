@@ -16,6 +16,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.InsertLocks;
 import io.blipdb.replication.lock.LockManager;
@@ -30,11 +31,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,10 @@ final class TransactionLocks {
     private final TransactionSnapshot snapshot;
     private final Statement statement;
     private final StatementClaims claims = new StatementClaims();
+    private final CascadeGuard cascadeGuard = new CascadeGuard();
+
+    /** The parents of the child rows that the transaction has written. */
+    private final NavigableSet<byte[]> referencedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
     /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
     private @Nullable Set<Access> deniedLocks;
@@ -170,6 +177,10 @@ final class TransactionLocks {
         return claims;
     }
 
+    CascadeGuard getCascadeGuard() {
+        return cascadeGuard;
+    }
+
     /** After a statement's failure, returns whether it failed for want of a lock, and so has shown nothing. */
     boolean hasFailedConfirmation() {
         return isConfirming && restartAllowed;
@@ -191,18 +202,46 @@ final class TransactionLocks {
     }
 
     /**
-     * Returns the lock of the locking {@code read}. A written row gets no parent lock: that would deadlock with the writers of
-     * its children, which may be waiting to update it. A replay holds its parent locks already.
+     * Returns the lock of the locking {@code read}. The lock of a written row was chosen by its write. A replay holds its parent
+     * locks already.
      */
     Access chooseReadLock(Access read) {
-        return read.kind() == AccessKind.EXCLUSIVE
-                        && settings.excludesReferences()
-                        && excludesReaders()
-                        && hasInsertLocks()
-                        && !settings.ignoresOpenInserts()
-                        && !statement.hasEarlierWrite(read)
-                ? ReferenceLocks.createParentLock(read)
-                : read;
+        if (read.kind() != AccessKind.EXCLUSIVE
+                || !settings.excludesReferences()
+                || (read.end() == null && statement.hasEarlierWrite(read))) {
+            return read;
+        }
+        Access parentLock = ReferenceLocks.createParentLock(read);
+        if (hasInsertLocks() && !settings.ignoresOpenInserts() && !passesReferences(read)) {
+            return parentLock;
+        }
+        if (excludesReaders() && !holdsLock(parentLock)) {
+            cascadeGuard.recordParent(read);
+        }
+        return read;
+    }
+
+    /**
+     * Returns whether a parent lock for {@code read} would deadlock with the writers of children that go on to update the
+     * parent. That is so if this transaction is one of them, or keeps an exclusive lock for which they would wait.
+     */
+    private boolean passesReferences(Access read) {
+        StatementKind kind = settings.getStatementKind();
+        if (kind == StatementKind.QUERY || kind == StatementKind.LOCKING_WRITE) {
+            return hasReference(read) && statement.hasEarlierWrite(read);
+        }
+        boolean hasProvisionalUpdateLock = updateLock != null && !holdsEarlierLocks;
+        return hasReference(read)
+                || (!hasProvisionalUpdateLock && holdsLock(read) && !holdsLock(ReferenceLocks.createParentLock(read)));
+    }
+
+    private boolean hasReference(Access read) {
+        byte[] key = referencedKeys.ceiling(read.key());
+        return key != null && Arrays.compareUnsigned(key, read.getExclusiveEnd()) < 0;
+    }
+
+    private boolean holdsLock(Access lock) {
+        return manager.listNewLocks(settings.getLockOwner(), List.of(lock)).isEmpty();
     }
 
     /** The snapshot of a single statement is current anyway. After its restarts, so is that of any other. */
@@ -221,6 +260,9 @@ final class TransactionLocks {
 
     /** Claims the reference lock of the parent {@code key}. A replay ignores a lock that followed its check. */
     void claimParent(byte[] key, boolean exists) {
+        if (exists && excludesReaders()) {
+            referencedKeys.add(key);
+        }
         List<Access> parents = exists ? claims.parentKeys : claims.absentParentKeys;
         if (hasInsertLocks()
                 && !settings.ignoresOpenInserts()
@@ -721,6 +763,9 @@ final class TransactionLocks {
             List<Access> writeLocks = excludesReaders() ? listLockedWrites(requestedReads) : List.of();
             boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters(writeLocks))
                     && !exceedsLockTable(writeLocks);
+            if (!excludes && excludesReaders()) {
+                reads.stream().filter(ReferenceLocks::isParentLock).forEach(cascadeGuard::recordParent);
+            }
             if (locksPlainReads()) {
                 reads = requestedReads;
             } else if (!excludes) {
@@ -908,6 +953,9 @@ final class TransactionLocks {
             if (snapshot.isUnverified() && (claims.skipsLockedRows || isExecuting)) {
                 throw statement.restartOnLatestSnapshot();
             }
+            if (!snapshot.isUnverified() && canAdvancePastChild()) {
+                throw restartStaleStatement();
+            }
             List<Access> accesses = snapshot.isUnverified()
                     ? statement.getAccesses()
                     : concat(concat(reads, claims.writtenKeys), concat(claims.currentReads, claims.definitionReads));
@@ -923,6 +971,20 @@ final class TransactionLocks {
                 }
                 return completeConfirmation();
             });
+        }
+
+        /** Returns whether the snapshot lacks a child of a locked parent, and can move so that later reads include it. */
+        private boolean canAdvancePastChild() {
+            if (!settings.excludesReferences() || !promisesReads || !restartAllowed) {
+                return false;
+            }
+            ConflictWindow window = services.appliedState().getWindow();
+            long seqno = snapshot.getCurrent().getSeqno();
+            Predicate<Access> hasNewChild = lock -> ReferenceLocks.isParentLock(lock)
+                    && window.hasConflict(CascadeGuard.createParentDeletion(lock), seqno);
+            return staleExecutionCount < MAX_STALE_EXECUTION_COUNT
+                    && reads.stream().anyMatch(hasNewChild)
+                    && snapshot.canAdvance(statement.getEarlierAccesses());
         }
 
         /** The restart may become a replay, which would keep the provisional locks in the former keyspaces. */

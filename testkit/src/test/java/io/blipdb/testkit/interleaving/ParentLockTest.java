@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The exclusion between the writer of a child row and FOR UPDATE or DELETE of its parent. */
+/** The exclusion between the writer of a child row and an exclusive lock or a write of its parent. */
 @Timeout(300)
 class ParentLockTest {
     private static final String INSERT_CHILD = "INSERT INTO booking VALUES (1, 1)";
@@ -70,15 +70,65 @@ class ParentLockTest {
             SELECT * FROM event FOR UPDATE NOWAIT               | 3572
             SELECT id FROM event WHERE id = 2 FOR UPDATE NOWAIT | 0
             SELECT id FROM event WHERE id = 1 FOR SHARE NOWAIT  | 0
-            UPDATE event SET remaining = 0 WHERE id = 1         | 0
+            UPDATE event SET remaining = 0 WHERE id = 1         | 1205
+            UPDATE event SET remaining = 0 WHERE id = 2         | 0
             INSERT INTO booking VALUES (2, 1)                   | 0
             """)
-    void uncommittedChildExcludesOnlyForUpdateOfItsParent(String sql, int expectedError) {
+    void uncommittedChildExcludesOnlyExclusiveLocksOfItsParent(String sql, int expectedError) {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; BEGIN");
 
         assertThat(cluster.awaitResult(reader.submitStatement(sql)).errorNumber())
                 .isEqualTo(expectedError);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            READ COMMITTED  | BEGIN | UPDATE event SET remaining = 0 WHERE id = 1
+            READ COMMITTED  | BEGIN | UPDATE event SET remaining = remaining - 1 WHERE id = 1
+            READ COMMITTED  | BEGIN | UPDATE event SET remaining = 10 WHERE code = 1
+            READ COMMITTED  | BEGIN | INSERT INTO event VALUES (1, 0, 1) ON DUPLICATE KEY UPDATE remaining = 0
+            READ COMMITTED  | DO 0  | UPDATE event SET remaining = 0 WHERE id = 1
+            READ COMMITTED  | DO 0  | SELECT id FROM event WHERE id = 1 FOR UPDATE
+            READ COMMITTED  | BEGIN; INSERT INTO booking VALUES (2, 2) | UPDATE event SET remaining = 0 WHERE id = 1
+            REPEATABLE READ | BEGIN | UPDATE event SET remaining = 0 WHERE id = 1
+            REPEATABLE READ | BEGIN; UPDATE event SET remaining = 0 WHERE id = 2 | SELECT id FROM event FOR UPDATE
+            SERIALIZABLE    | BEGIN; UPDATE event SET remaining = 0 WHERE id = 2 | UPDATE event SET remaining = 1
+            """)
+    void writeOfAParentWaitsForItsUncommittedChild(String level, String start, String sql) {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "SET SESSION TRANSACTION ISOLATION LEVEL " + level + "; " + start);
+        CompletableFuture<Response> write = startStatement(reader, sql);
+        assertThat(write).isNotDone();
+
+        cluster.executeScript(writer, "COMMIT");
+
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+        assertThat(cluster.executeScript(reader, COUNT_CHILDREN).listKeys()).containsExactly("1");
+    }
+
+    @Test
+    void salesThatInsertAChildAndThenUpdateItsParentDoNotDeadlock() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1); " + DECREMENT_PARENT);
+        CompletableFuture<Response> decrement = startStatement(writer, DECREMENT_PARENT);
+
+        cluster.executeScript(reader, COUNT_CHILDREN + "; COMMIT");
+
+        assertThat(cluster.awaitResult(decrement).errorNumber()).isZero();
+        assertThat(cluster.executeScript(writer, "COMMIT; " + COUNT_CHILDREN).listKeys())
+                .containsExactly("2");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "whether the reader holds the parent")
+    void decrementByTheWriterOfAChildWaitsForOtherUncommittedChildren() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1)");
+
+        assertThat(startStatement(reader, DECREMENT_PARENT).isDone())
+                .as("whether the reader holds the parent")
+                .isFalse();
     }
 
     @Test
@@ -92,7 +142,7 @@ class ParentLockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {LOCK_PARENT, "DELETE FROM event WHERE id = 1"})
+    @ValueSource(strings = {LOCK_PARENT, DECREMENT_PARENT, "DELETE FROM event WHERE id = 1"})
     void writerOfAChildUpdatesTheParentForWhichAnotherWaits(String sql) {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN");
@@ -106,7 +156,7 @@ class ParentLockTest {
     @Test
     void holderOfAnUpdatedParentLocksItWhileTheWriterOfAChildWaits() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
-        cluster.executeScript(reader, "BEGIN; " + DECREMENT_PARENT);
+        cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1); " + DECREMENT_PARENT);
         CompletableFuture<Response> decrement = startStatement(writer, DECREMENT_PARENT);
 
         cluster.executeScript(reader, LOCK_PARENT + " NOWAIT; COMMIT");
@@ -165,7 +215,6 @@ class ParentLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "autocommit_takes_no_parent_lock", message = "the error of UPDATE.*1213")
     void writerOfAChildUpdatesTheParentForWhichAnAutocommitDeleteWaits() {
         cluster.executeScript(writer, """
                 CREATE TABLE ticket (id INT PRIMARY KEY, event_id INT,
@@ -180,7 +229,6 @@ class ParentLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "autocommit_takes_no_parent_lock", message = "the error of NOWAIT.*but was: 0")
     void autocommitLockingReadSeesAnUncommittedChild() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
 
@@ -191,7 +239,6 @@ class ParentLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "whether the reader holds the parent")
     void lockOfAnUpdatedParentWaitsForItsUncommittedChild() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN");
@@ -203,7 +250,6 @@ class ParentLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the committed children")
     void cascadeAfterAnUpdateWithoutChangesKeepsAnUncountedChild() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN");

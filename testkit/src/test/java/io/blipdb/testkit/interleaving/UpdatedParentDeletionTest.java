@@ -9,12 +9,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A transaction at READ COMMITTED updates a parent, counts its children, and deletes it. */
+/** A transaction at READ COMMITTED updates the parent of its own child, which passes other children, then counts and deletes them. */
 @Timeout(300)
 class UpdatedParentDeletionTest {
     private static final String INSERT_CHILD = "INSERT INTO booking VALUES (1, 1)";
-    private static final String UPDATE_PARENT = "UPDATE event SET remaining = 0 WHERE id = 1";
+    private static final String WRITE_OWN_CHILD =
+            "INSERT INTO booking VALUES (5, 1); DELETE FROM booking WHERE id = 5 AND event_id = 1; ";
+    private static final String UPDATE_PARENT =
+            WRITE_OWN_CHILD + "UPDATE event SET remaining = remaining - 1 WHERE id = 1";
     private static final String COUNT_CHILDREN = "SELECT COUNT(*) FROM booking WHERE event_id = 1";
     private static final String DELETE_PARENT = "DELETE FROM event WHERE id = 1";
 
@@ -28,7 +32,7 @@ class UpdatedParentDeletionTest {
     @CsvSource(delimiter = '|', textBlock = """
             id           | CASCADE  | INSERT INTO booking VALUES (1, 1) | false
             id           | CASCADE  | INSERT INTO booking VALUES (1, 1) | true
-            id           | CASCADE  | UPDATE booking SET event_id = 1   | false
+            id           | CASCADE  | UPDATE booking SET event_id = 1 WHERE id = 9 | false
             id           | SET NULL | INSERT INTO booking VALUES (1, 1) | false
             event_id, id | CASCADE  | INSERT INTO booking VALUES (1, 1) | true
             """)
@@ -48,6 +52,42 @@ class UpdatedParentDeletionTest {
 
         assertThat(cluster.awaitResult(deletion).errorNumber()).isEqualTo(1213);
         assertThat(cluster.executeScript(writer, COUNT_CHILDREN).listKeys()).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            remaining - 0 | DELETE FROM event WHERE id = 1
+            remaining - 1 | DELETE FROM booking WHERE event_id = 1
+            remaining - 1 | DELETE FROM booking
+            remaining - 1 | REPLACE INTO event VALUES (1, 10)
+            remaining - 1 | UPDATE event SET id = 3 WHERE id = 1
+            """)
+    void otherStatementsKeepAChildThatTheCountMissed(String value, String sql) {
+        createSchema("id", "CASCADE ON UPDATE CASCADE");
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(deleter, WRITE_OWN_CHILD + "UPDATE event SET remaining = " + value + " WHERE id = 1");
+        assertThat(cluster.executeScript(deleter, COUNT_CHILDREN).listKeys()).containsExactly("0");
+        cluster.executeScript(writer, "COMMIT");
+
+        assertThat(cluster.awaitResult(deleter.submitStatement(sql)).errorNumber())
+                .isEqualTo(1213);
+        assertThat(cluster.executeScript(writer, COUNT_CHILDREN).listKeys()).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cascadeWithoutAnOutdatedReadNeedsNoReplay(boolean countsChildren) {
+        createSchema("id", "CASCADE");
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(deleter, "SELECT GET_LOCK('a', 0); " + UPDATE_PARENT);
+        cluster.executeScript(writer, "COMMIT");
+        if (countsChildren) {
+            cluster.executeScript(deleter, COUNT_CHILDREN);
+        }
+
+        cluster.executeScript(deleter, DELETE_PARENT + "; COMMIT");
+
+        assertThat(cluster.executeScript(writer, COUNT_CHILDREN).listKeys()).containsExactly("0");
     }
 
     @Test

@@ -15,7 +15,6 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
-import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.lock.TableUse;
 import java.util.List;
 import java.util.Map;
@@ -113,9 +112,9 @@ public record Plan(
         return executable.generatesAllKeys() ? StatementKind.APPEND : StatementKind.WRITE;
     }
 
-    /** Returns whether the statement is a locking read or a DELETE that may use the parent table of a foreign key. */
+    /** Returns whether the statement is a locking read or a write that may use the parent table of a foreign key. */
     public boolean excludesReferences() {
-        return (hasLockingRead || syntax instanceof WriteStatement.Delete)
+        return (hasLockingRead || kind == ExecutableStatement.Kind.WRITE)
                 && (dependencies == null || dependencies.hasParentTable());
     }
 
