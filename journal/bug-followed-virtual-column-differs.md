@@ -6,6 +6,12 @@
 
 **Cause.** Virtual columns are computed here, with MySQL's JSON functions, and their definitions are not checked.
 
-**Open.** No fix was attempted.
+**Fix.** Equal values would need MariaDB's JSON functions, which work on the text. So replication stops instead: `RowEventTarget` compares each virtual value with the after-image,
+and `ALTER TABLE` of a table with rows may add only the expressions that are allowed for a stored column. `migrate check` already compares the rows of a dump.
 
-**Test.** `MariaDbFollowerTest.virtualColumnHasTheValueOfTheSource`.
+**Cost.** Replication stops where it continued with other values, and at a new virtual column with an unlisted function even if its values would be equal. A `STORED` column takes the source's values.
+
+**Open** if the row image omits the column, as with `binlog_row_image = MINIMAL`, because the log then has nothing to compare. Floating-point and session-dependent columns are not compared.
+
+**Tests.** `MariaDbFollowerTest.otherValueOfAVirtualColumnStopsReplicationUntilItIsStored`, `virtualColumnThatCouldDifferForExistingRowsStopsReplication` and `virtualColumnsWithEqualOrSessionDependentValuesAreFollowed`;
+for the open part, `virtualColumnThatARowImageOmitsHasTheValueOfTheSource`.

@@ -6,6 +6,9 @@
 
 **Cause.** As in MySQL, the check is renamed with its table. `ImpliedActions` translates the source's name, but the new one also matches.
 
-**Open.** No fix was attempted.
+**Fix.** `ImpliedActions` tests the condition against the source's names, which also excludes the name that was generated here for a column's check.
+`ADD CONSTRAINT IF NOT EXISTS` had the same mistake, and stops replication if only one side has the name.
 
-**Test.** `MariaDbFollowerTest.checkIsNotDroppedByANameThatTheSourceLacks`.
+**Cost.** That stop.
+
+**Tests.** `MariaDbFollowerTest.checkIsNotDroppedByANameThatTheSourceLacks`, `checkOfAColumnIsNotDroppedByItsGeneratedName` and `conditionalCheckWithTheNameOfARenamedOneStopsReplication`.

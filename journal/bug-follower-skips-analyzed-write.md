@@ -6,6 +6,9 @@
 
 **Cause.** `SourceDefinition` takes every statement that starts with `ANALYZE` for maintenance.
 
-**Open.** No fix was attempted.
+**Fix.** Only `ANALYZE TABLE` is skipped; any other `ANALYZE` stops replication. The search for the same mistake found one more: a single write in statement format before a `ROLLBACK` was discarded,
+although it had changed a MyISAM table. It now stops replication too.
 
-**Test.** `MariaDbFollowerTest.analyzedWriteInStatementFormatStopsReplication`.
+**Cost.** None.
+
+**Test.** `MariaDbFollowerTest.analyzedOrRolledBackWriteInStatementFormatStopsReplication`.

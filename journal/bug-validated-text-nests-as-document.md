@@ -6,10 +6,9 @@
 
 **Cause.** The fix for [migrated JSON columns](bug-migrated-json-nests-as-string.md) applied to every such check.
 
-**Fix.** The check must have the spelling of a dump and a generated name, and must not be from an earlier release. A follower gives a column's check that spelling.
+**Fix.** The check must have the spelling of MariaDB's dumps and no name, and must not be from an earlier release. A follower gives a column's check that spelling.
+A dump of MySQL names the check, and so does BlipDB's dump of a migrated column. Only the latter has a second pair of parentheses around the call, which keeps it JSON.
 
 **Cost.** A `JSON` column that an earlier release has loaded from MariaDB nests as a string, as it did in that release.
 
-**Open** for a dump of MySQL or of an earlier release's table. It has the same text as BlipDB's dump of a migrated column, which must keep its meaning.
-
-**Tests.** `MariaDbFollowerTest.validatedTextIsNestedAsInMySql` and `onlyTheCheckOfAColumnMakesItJson`, and `JsonTextOperandsTest`; for the open part, `validatedTextOfAMySqlDumpIsNestedAsInMySql`.
+**Tests.** `MariaDbFollowerTest.validatedTextIsNestedAsInMySql`, `onlyTheCheckOfAColumnMakesItJson`, `validatedTextOfAMySqlDumpIsNestedAsInMySql`, `jsonColumnOfAReloadedDumpIsNestedAsADocument` and `JsonTextOperandsTest`.

@@ -165,7 +165,7 @@ public final class ExpressionBinder {
     }
 
     private List<Expression> castJsonText(String functionName, List<ExpressionNode> nodes, List<Expression> arguments) {
-        return new JsonTextOperands(this, scope).castNestedArguments(functionName, nodes, arguments);
+        return new JsonTextOperands(scope).castNestedArguments(functionName, nodes, arguments);
     }
 
     /** Unlike a hexadecimal literal, a bit literal is signed in arithmetic. */

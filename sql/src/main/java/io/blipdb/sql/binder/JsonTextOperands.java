@@ -1,5 +1,7 @@
 package io.blipdb.sql.binder;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.catalog.CheckConstraint;
@@ -8,6 +10,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.parser.SourceDialect;
+import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -20,6 +23,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MariaDB's JSON type is LONGTEXT in utf8mb4_bin with the check {@code json_valid(column)}. A function that places such
@@ -27,13 +31,12 @@ import java.util.stream.Stream;
  */
 public final class JsonTextOperands {
     private static final Pattern DOCUMENT_FUNCTION =
-            Pattern.compile("(?i)json_(array\\w*|object|set|insert|replace|remove|extract|merge\\w*)");
+            Pattern.compile("(?i)json_(array\\w*|object|set|insert|replace|remove|extract|merge\\w*|search)");
+    private static final Pattern JSON_AGGREGATE = Pattern.compile("(?i)json_(array|object)agg");
 
-    private final ExpressionBinder binder;
     private final Scope scope;
 
-    public JsonTextOperands(ExpressionBinder binder, Scope scope) {
-        this.binder = binder;
+    public JsonTextOperands(Scope scope) {
         this.scope = scope;
     }
 
@@ -41,16 +44,43 @@ public final class JsonTextOperands {
         Column column = table.getColumns().get(position);
         return isJsonTextType(column.type())
                 && table.getChecks().stream()
-                        .anyMatch(check ->
-                                isCheckOfJsonType(check) && column.name().equalsIgnoreCase(check.findJsonColumnName()));
+                        .anyMatch(check -> column.name().equalsIgnoreCase(findJsonTextColumnName(check)));
     }
 
-    /** Requires MariaDB's spelling and the name of a column's check. A check of an earlier release keeps MySQL's meaning. */
+    /**
+     * Returns the condition of {@code check} for a dump of {@code table}. The dump names the check of a JSON column, so
+     * parentheses tell it from the check of validated text, which MySQL prints without any.
+     */
+    public static String formatDumpedCondition(CheckConstraint check, Table table) {
+        String columnName = findJsonTextColumnName(check);
+        int position = columnName == null ? -1 : table.findColumnPosition(columnName);
+        return position >= 0 && isJsonTextColumn(table, position) && !isParenthesized(check)
+                ? "(" + check.expression() + ")"
+                : check.expression();
+    }
+
+    /** For MariaDB, a column is JSON if its own check is a call of {@code json_valid}, whichever column that reads. */
+    private static @Nullable String findJsonTextColumnName(CheckConstraint check) {
+        String argumentName = check.findJsonColumnName();
+        if (argumentName == null || !isCheckOfJsonType(check)) {
+            return null;
+        }
+        return requireNonNullElse(SourceDialect.findCheckedColumnName(check.name()), argumentName);
+    }
+
+    /** Requires the spelling of a dump and the name of a column's check. A check of an earlier release keeps MySQL's meaning. */
     static boolean isCheckOfJsonType(CheckConstraint check) {
+        Boolean isExplicitlyNamed = check.explicitlyNamed();
         return check.enforced()
-                && check.explicitlyNamed() != null
-                && check.expression().contains("json_valid(`")
-                && (check.name().contains("_chk_") || check.name().startsWith(SourceDialect.COLUMN_CHECK_PREFIX));
+                && isExplicitlyNamed != null
+                && (SourceDialect.findCheckedColumnName(check.name()) != null
+                        || (check.expression().contains("json_valid(`")
+                                && check.name().contains("_chk_")
+                                && (!isExplicitlyNamed || isParenthesized(check))));
+    }
+
+    private static boolean isParenthesized(CheckConstraint check) {
+        return check.expression().startsWith("(");
     }
 
     /** Returns whether a value of {@code type} can be JSON text. */
@@ -60,24 +90,12 @@ public final class JsonTextOperands {
 
     /** Returns whether {@code node}, which is already bound, passes on the value of a column with JSON text. */
     public boolean isJsonText(ExpressionNode node) {
-        return isJsonText(node, false);
-    }
-
-    /** An aggregate's operand is not bound again, because its columns would count as nonaggregated. */
-    private boolean isJsonText(ExpressionNode node, boolean isInAggregate) {
-        boolean areResultsAggregated = isInAggregate || node instanceof ExpressionNode.AggregateCall;
-        List<ExpressionNode> results = listResults(node);
-        if (results.isEmpty()) {
-            return scope.isJsonText(node);
-        }
-        List<ExpressionNode> otherResults = results.stream()
-                .filter(result -> !isJsonText(result, areResultsAggregated))
-                .toList();
-        return otherResults.size() < results.size()
-                && otherResults.stream()
-                        .allMatch(result -> isDocumentOrNull(result, Set.of())
-                                || (!areResultsAggregated
-                                        && binder.bind(result).type().kind() == TypeKind.JSON));
+        List<ExpressionNode> results = streamFinalResults(node).toList();
+        return results.stream().anyMatch(scope::isJsonText)
+                && results.stream()
+                        .allMatch(result -> scope.isJsonText(result)
+                                || scope.hasJsonType(result)
+                                || isDocumentOrNull(result, Set.of()));
     }
 
     /** Returns whether {@code node}, which is already bound, is a call that nests JSON text. */
@@ -126,6 +144,9 @@ public final class JsonTextOperands {
             case ColumnReference column -> jsonColumnNames.contains(column.name());
             case ExpressionNode.FunctionCall call ->
                 DOCUMENT_FUNCTION.matcher(call.name()).matches();
+            case ExpressionNode.AggregateCall call ->
+                JSON_AGGREGATE.matcher(call.name()).matches();
+            case ExpressionNode.Cast cast -> cast.type().name() == DataType.Name.JSON;
             default -> node.equals(ExpressionNode.Literal.NULL);
         };
     }
@@ -159,12 +180,22 @@ public final class JsonTextOperands {
         return switch (Ascii.toLowerCase(functionName)) {
             case "coalesce", "ifnull" -> arguments;
             case "if" -> arguments.stream().skip(1).toList();
-            case "nullif", "min", "max", "any_value", "first_value", "last_value", "nth_value" ->
-                arguments.stream().limit(1).toList();
+            case "nullif", "any_value" -> arguments.stream().limit(1).toList();
+            // In MariaDB, these return plain text for an operand that is no column.
+            case "min", "max", "first_value", "last_value", "nth_value" ->
+                startsWithColumn(arguments) ? List.of(arguments.getFirst()) : List.of();
             case "lag", "lead" ->
-                Stream.concat(arguments.stream().limit(1), arguments.stream().skip(2))
-                        .toList();
+                startsWithColumn(arguments)
+                        ? Stream.concat(
+                                        arguments.stream().limit(1),
+                                        arguments.stream().skip(2))
+                                .toList()
+                        : List.of();
             default -> List.of();
         };
+    }
+
+    private static boolean startsWithColumn(List<ExpressionNode> arguments) {
+        return !arguments.isEmpty() && arguments.getFirst() instanceof ColumnReference;
     }
 }

@@ -27,4 +27,9 @@ public interface Scope {
     default boolean isJsonText(ExpressionNode node) {
         return false;
     }
+
+    /** Returns whether {@code node} is a column or a bound subquery of type JSON, without binding it again. */
+    default boolean hasJsonType(ExpressionNode node) {
+        return false;
+    }
 }

@@ -66,7 +66,8 @@ final class EventDecoder extends EventDeserializer {
                         : EventType.isUpdate(type) ? RowEvent.Kind.UPDATE : RowEvent.Kind.DELETE;
                 setEventDataDeserializer(
                         type,
-                        new RowEventDeserializer(tablesById, kind, type.name().startsWith("EXT_"), memoryReserver));
+                        new RowEventDeserializer(
+                                tablesById, kind, type.name().startsWith("EXT_"), () -> isMariaDb, memoryReserver));
             }
         }
     }

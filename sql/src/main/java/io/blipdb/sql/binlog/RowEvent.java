@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record RowEvent(
         TableMapEventData table,
         Kind kind,
+        boolean isFromMariaDb,
         boolean checksForeignKeys,
         BitSet beforeColumns,
         BitSet afterColumns,

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -40,17 +41,20 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
     private final Map<Long, TableMapEventData> tablesById;
     private final RowEvent.Kind kind;
     private final boolean hasExtraData;
+    private final BooleanSupplier isMariaDb;
     private final LongConsumer memoryReserver;
 
     RowEventDeserializer(
             Map<Long, TableMapEventData> tablesById,
             RowEvent.Kind kind,
             boolean hasExtraData,
+            BooleanSupplier isMariaDb,
             LongConsumer memoryReserver) {
         super(tablesById);
         this.tablesById = tablesById;
         this.kind = kind;
         this.hasExtraData = hasExtraData;
+        this.isMariaDb = isMariaDb;
         this.memoryReserver = memoryReserver;
     }
 
@@ -82,7 +86,14 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
             throw SqlException.unsupported("invalid dates, as in %s.%s: %s"
                     .formatted(table.getDatabase(), table.getTable(), invalid.getMessage()));
         }
-        return new RowEvent(table, kind, (flags & NO_FOREIGN_KEY_CHECKS_FLAG) == 0, before, after, changes);
+        return new RowEvent(
+                table,
+                kind,
+                isMariaDb.getAsBoolean(),
+                (flags & NO_FOREIGN_KEY_CHECKS_FLAG) == 0,
+                before,
+                after,
+                changes);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Groups the events of one connection into transactions. It throws at any event that it cannot prove harmless. */
@@ -23,6 +24,7 @@ final class TransactionAssembler {
     private static final int IGNORABLE_EVENT_FLAG = 0x80;
     private static final String SAVEPOINT_PREFIX = "SAVEPOINT ";
     private static final String ROLLBACK_TO_PREFIX = "ROLLBACK TO ";
+    private static final Pattern TABLE_DEFINITION = Pattern.compile("(?i)(CREATE|DROP)\\b");
 
     private enum State {
         IDLE,
@@ -146,7 +148,11 @@ final class TransactionAssembler {
             return true;
         } else if (sql.equals("ROLLBACK")) {
             rowEvents.clear();
-            definition = null;
+            // A write in statement format is logged before ROLLBACK because it has changed a nontransactional table.
+            if (definition != null
+                    && TABLE_DEFINITION.matcher(definition.decodeAsUtf8()).lookingAt()) {
+                definition = null;
+            }
             return true;
         } else if (sql.startsWith(SAVEPOINT_PREFIX)) {
             eventCountsBySavepoint.put(unquoteName(sql.substring(SAVEPOINT_PREFIX.length())), rowEvents.size());

@@ -52,10 +52,16 @@ final class DefinitionApplier {
     void executeDefinition(SourceDefinition definition, String gtid, long timestampMillis) {
         QueryEvent query = definition.event();
         applySettings(query, timestampMillis);
-        if (definition.statement() instanceof SchemaStatement.CreateDatabase) {
+        if (definition.statement() instanceof SchemaStatement.CreateDatabase create) {
             Collation collation = SourceDefinition.getCollation(
                     "collation_server", query.settings().getServerCollationId());
             executeSetting("SET collation_server = " + collation.getName());
+            if (definition.replacesDatabase()) {
+                // It records no progress: a later applier repeats it unless the CREATE DATABASE has committed.
+                session.executeText(
+                        "DROP DATABASE IF EXISTS " + SqlQuoting.quoteIdentifier(create.name()),
+                        (transaction, _, _) -> new FollowerRecords(transaction).requireOwner(ownerToken));
+            }
         }
         session.executeText(definition.sql(), (transaction, catalog, changedTables) -> {
             // CREATE VIEW looks up its definer in an edit that changes nothing, before the one that counts.

@@ -81,6 +81,9 @@ final class DefinitionCheck {
                                 .toList());
                 expressions.checkExpressions(check.settings.isMariaDb());
                 expressions.checkSettings();
+                if (check.settings.isMariaDb()) {
+                    expressions.checkVirtualColumns();
+                }
             }
         }
     }

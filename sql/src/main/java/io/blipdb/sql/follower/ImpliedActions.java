@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class ImpliedActions {
     private static final Pattern GENERATED_NAME = Pattern.compile(".*_chk_\\d+");
 
+    /** No constraint has this name, because no column has an empty one. */
+    private static final String UNUSED_CHECK_NAME = SourceDialect.COLUMN_CHECK_PREFIX;
+
     private final DefinitionEditor editor;
     private final Set<String> usedCheckNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -80,6 +83,12 @@ final class ImpliedActions {
                 default -> {}
             }
         }
+        for (AlterAction action : alter.actions()) {
+            if (action instanceof AlterAction.Conditional conditional
+                    && conditional.kind() == AlterAction.ObjectKind.CONSTRAINT) {
+                translateCondition(conditional, table, droppedCheckNames);
+            }
+        }
         newColumnNames.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
         // The cluster's own log passes the text on. MariaDB has no name for a column's check, and MySQL has no IF
         // EXISTS.
@@ -126,6 +135,22 @@ final class ImpliedActions {
                         column.name().equalsIgnoreCase(name) && column.type().isLargeObject()));
     }
 
+    /** Makes {@code conditional} test the names that the checks of {@code table} have on the source. */
+    private void translateCondition(AlterAction.Conditional conditional, Table table, Set<String> droppedCheckNames) {
+        String name = conditional.name();
+        boolean existsHere = table.getDeclaredChecks().stream().anyMatch(check -> name.equalsIgnoreCase(check.name()));
+        boolean existsOnSource = table.getDeclaredChecks().stream()
+                .anyMatch(check -> requireNonNullElse(check.explicitlyNamed(), true)
+                        && name.equalsIgnoreCase(requireNonNullElse(check.originalName(), check.name())));
+        if (!conditional.mustExist() && existsHere != existsOnSource) {
+            throw SqlException.unsupported(
+                    "IF NOT EXISTS for the check %s, which has another name here than on the source".formatted(name));
+        }
+        if (existsHere && !existsOnSource && droppedCheckNames.remove(name)) {
+            editor.renameDroppedConstraint(name, UNUSED_CHECK_NAME);
+        }
+    }
+
     /**
      * A dump of BlipDB spells out the generated name of a JSON column's check. Any other check of an earlier release
      * can be the table's, so it counts as named.
@@ -137,8 +162,9 @@ final class ImpliedActions {
 
     /** Returns the column whose definition has {@code check} on the source, or null for a check of the table. */
     private static @Nullable String findOwnerColumnName(CheckConstraint check, Set<String> columnNames) {
-        if (check.name().startsWith(SourceDialect.COLUMN_CHECK_PREFIX)) {
-            return check.name().substring(SourceDialect.COLUMN_CHECK_PREFIX.length());
+        String ownerName = SourceDialect.findCheckedColumnName(check.name());
+        if (ownerName != null) {
+            return ownerName;
         }
         return columnNames.size() == 1 && isUnnamedOnSource(check) ? Iterables.getOnlyElement(columnNames) : null;
     }

@@ -2,6 +2,7 @@ package io.blipdb.sql.follower;
 
 import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
@@ -75,10 +76,13 @@ final class NestedJsonColumns {
             Stream.ofNullable(column.defaultValue()).forEach(expressions::add);
         } else if (element instanceof TableElement.CheckDefinition check) {
             expressions.add(check.condition());
-            if (check.columnName() != null
+            String ownerName = check.columnName() != null || check.name() == null
+                    ? check.columnName()
+                    : SourceDialect.findCheckedColumnName(check.name());
+            if (ownerName != null
                     && check.condition().expression() instanceof ExpressionNode.FunctionCall call
                     && call.name().equalsIgnoreCase("json_valid")) {
-                jsonColumnNames.add(check.columnName());
+                jsonColumnNames.add(ownerName);
             }
         }
     }

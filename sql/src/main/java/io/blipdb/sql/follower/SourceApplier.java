@@ -209,15 +209,16 @@ final class SourceApplier implements Runnable {
             var applier = new DefinitionApplier(session, ownerToken);
             if (started == null || !started.gtid().equals(origin.gtid()) || !applier.hasTakenEffect(started)) {
                 Catalog catalog = session.readCatalog();
-                if (definition.skipsMissingTable(catalog)) {
+                SourceDefinition applicable = definition.omitMissingTables(catalog);
+                if (applicable == null) {
                     return null;
                 }
                 manager.executeBlocking(transaction -> {
-                    DefinitionCheck.requireEqualEffect(definition, catalog, transaction);
+                    DefinitionCheck.requireEqualEffect(applicable, catalog, transaction);
                     return true;
                 });
                 applier.executeDefinition(
-                        ImpliedActions.addActions(definition, catalog), origin.gtid(), origin.timestampMillis());
+                        ImpliedActions.addActions(applicable, catalog), origin.gtid(), origin.timestampMillis());
             }
             return definition;
         } catch (SqlException failure) {

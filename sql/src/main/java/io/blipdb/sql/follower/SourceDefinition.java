@@ -20,11 +20,19 @@ import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement.TableRename;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +43,17 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
     /** MySQL appends this to the CREATE TABLE of a CREATE TABLE ... SELECT. */
     private static final Pattern TRANSACTION_SUFFIX = Pattern.compile("(?s)^(CREATE TABLE .*) START TRANSACTION$");
 
-    private static final Pattern MAINTENANCE =
-            Pattern.compile("(?is)(?>SET\\s+STATEMENT\\b.*?\\bFOR\\s+)?(FLUSH|ANALYZE|OPTIMIZE|REPAIR)\\b");
+    private static final Pattern MAINTENANCE = Pattern.compile(
+            "(?is)(?>SET\\s+STATEMENT\\b.*?\\bFOR\\s+)?(FLUSH|OPTIMIZE|REPAIR|ANALYZE(?=\\s+(NO_WRITE_TO_BINLOG|LOCAL|TABLES?)\\b))\\b");
+
+    /** MariaDB's ANALYZE executes the write that follows it. */
+    private static final Pattern ANALYZED_WRITE = Pattern.compile("(?i)ANALYZE\\b");
+
+    /** The statements that MariaDB applies to the valid ones of their names, although it reports an error for the others. */
+    private static final Pattern PARTIAL_STATEMENT = Pattern.compile(
+            "(?i)^\\s*(?:(CREATE)\\s+(USER|ROLE)|ALTER\\s+USER|DROP\\s+(USER|ROLE|VIEW))\\b(?!\\s+IF\\b)");
+
+    private static final int MARIADB_UNKNOWN_VIEW_ERROR = 4092;
 
     /** The bits of MariaDB's modes that give a definition another meaning. */
     private static final ImmutableMap<String, Integer> UNSUPPORTED_MODE_BITS =
@@ -46,16 +63,23 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
 
     /** Returns null for a statement that changes neither rows nor definitions. */
     static @Nullable SourceDefinition translateEvent(QueryEvent event) {
-        if (event.errorNumber() != 0) {
-            throw SqlException.unsupported("a statement that failed on the source with error " + event.errorNumber());
+        if (event.errorNumber() != 0 && !hasFailedForSomeNames(event)) {
+            throw createSourceError(event);
         }
-        if (MAINTENANCE.matcher(describeStatement(event)).lookingAt()) {
+        String description = describeStatement(event);
+        if (MAINTENANCE.matcher(description).lookingAt()) {
             return null;
+        }
+        if (ANALYZED_WRITE.matcher(description).lookingAt()) {
+            throw createFormatError();
         }
         String sql;
         Statement statement;
         try {
             sql = createDialect(event).translateStatement(removeTransactionSuffix(event));
+            if (event.errorNumber() != 0) {
+                sql = addExistenceCondition(sql, event);
+            }
             statement = SqlParser.parsePrepared(sql, getParserOptions(event)).statement();
         } catch (SqlException error) {
             // A syntax error quotes the statement, which may contain a password.
@@ -67,7 +91,7 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                         || statement instanceof AccountStatement
                         || statement instanceof SessionStatement.DropProgram)
                 || (statement instanceof SchemaStatement.CreateTable create && create.query() != null)) {
-            throw SqlException.unsupported("statement-based replication; set binlog_format = ROW");
+            throw createFormatError();
         }
         if (statement instanceof SchemaStatement.CreateTable
                 || statement instanceof SchemaStatement.AlterTable
@@ -75,6 +99,29 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
             requireSupportedModes(event.settings());
         }
         return new SourceDefinition(event, sql, statement);
+    }
+
+    private static boolean hasFailedForSomeNames(QueryEvent event) {
+        return event.settings().isMariaDb()
+                && (event.errorNumber() == ErrorCode.CANNOT_USER.getNumber()
+                        || event.errorNumber() == MARIADB_UNKNOWN_VIEW_ERROR);
+    }
+
+    /** Returns {@code sql} with the condition that skips the names for which {@code event} has failed. */
+    private static String addExistenceCondition(String sql, QueryEvent event) {
+        Matcher matcher = PARTIAL_STATEMENT.matcher(sql);
+        if (!matcher.find()) {
+            throw createSourceError(event);
+        }
+        return matcher.replaceFirst(matcher.group(1) == null ? "$0 IF EXISTS " : "$0 IF NOT EXISTS ");
+    }
+
+    private static SqlException createSourceError(QueryEvent event) {
+        return SqlException.unsupported("a statement that failed on the source with error " + event.errorNumber());
+    }
+
+    private static SqlException createFormatError() {
+        return SqlException.unsupported("statement-based replication; set binlog_format = ROW");
     }
 
     static String describeStatement(QueryEvent event) {
@@ -85,18 +132,36 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
         return Collation.findById(id).orElseThrow(() -> SqlException.unsupported(variableName + " with id " + id));
     }
 
-    /** Returns whether this is ALTER or RENAME TABLE IF EXISTS of a name that {@code catalog} lacks. */
-    boolean skipsMissingTable(Catalog catalog) {
-        QualifiedName name = switch (statement) {
-            case SchemaStatement.AlterTable alter -> resolveTable(alter.name());
-            case SchemaStatement.RenameTable rename ->
-                resolveTable(rename.renames().getFirst().oldName());
-            default -> null;
-        };
-        return name != null
-                && catalog.findTable(name) == null
-                && catalog.findView(name) == null
-                && createDialect(event).isConditionalAlteration(event.text());
+    /** Applies the IF EXISTS of ALTER or RENAME TABLE to {@code catalog}. Returns null if it skips every table. */
+    @Nullable
+    SourceDefinition omitMissingTables(Catalog catalog) {
+        if (!createDialect(event).isConditionalAlteration(event.text())) {
+            return this;
+        }
+        Predicate<QualifiedName> exists = name -> catalog.findTable(name) != null || catalog.findView(name) != null;
+        if (!(statement instanceof SchemaStatement.RenameTable(List<TableRename> renames))) {
+            return exists.test(resolveTable(((SchemaStatement.AlterTable) statement).name())) ? this : null;
+        }
+        Map<QualifiedName, Boolean> existenceByName = new HashMap<>();
+        List<TableRename> appliedRenames = new ArrayList<>();
+        StringJoiner text = new StringJoiner(", ", "RENAME TABLE ", "");
+        for (TableRename rename : renames) {
+            QualifiedName oldName = resolveTable(rename.oldName());
+            if (existenceByName.computeIfAbsent(oldName, exists::test)) {
+                QualifiedName newName = resolveTable(rename.newName());
+                existenceByName.put(oldName, false);
+                existenceByName.put(newName, true);
+                appliedRenames.add(rename);
+                text.add(SqlQuoting.quoteName(oldName, null) + " TO " + SqlQuoting.quoteName(newName, null));
+            }
+        }
+        return appliedRenames.isEmpty()
+                ? null
+                : new SourceDefinition(event, text.toString(), new SchemaStatement.RenameTable(appliedRenames));
+    }
+
+    boolean replacesDatabase() {
+        return createDialect(event).replacesDatabase(event.text());
     }
 
     boolean isAlterIgnore() {

@@ -2,6 +2,7 @@ package io.blipdb.sql.metadata;
 
 import static java.util.stream.Collectors.joining;
 
+import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Database;
@@ -60,7 +61,7 @@ public final class CreateStatementText {
                 .forEach(key -> elements.add(key.formatClause(table.getDatabaseName())));
         table.getDeclaredChecks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
-                .forEach(check -> elements.add(formatCheck(check)));
+                .forEach(check -> elements.add(formatCheck(check, table)));
         String body = elements
                 + " ENGINE=" + FeatureRows.ENGINE_NAME
                 + (nextAutoIncrement == null || nextAutoIncrement == 1
@@ -116,8 +117,9 @@ public final class CreateStatementText {
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
     }
 
-    private static String formatCheck(CheckConstraint check) {
-        return "CONSTRAINT " + SqlQuoting.quoteIdentifier(check.name()) + " CHECK (" + check.expression() + ")"
+    private static String formatCheck(CheckConstraint check, Table table) {
+        return "CONSTRAINT " + SqlQuoting.quoteIdentifier(check.name()) + " CHECK ("
+                + JsonTextOperands.formatDumpedCondition(check, table) + ")"
                 + (check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
     }
 

@@ -93,7 +93,8 @@ final class ColumnParser {
             tokens.rejectUnsupported("the column attribute ", "SRID", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE");
         } while (acceptValueAttribute() || acceptConstraint() || acceptCollation() || acceptDescriptiveAttribute());
         for (IndexKind kind : indexKinds) {
-            constraints.add(new IndexDefinition(kind, null, List.of(new IndexedColumn(name, 0, false)), true, ""));
+            constraints.add(
+                    new IndexDefinition(kind, null, List.of(new IndexedColumn(name, 0, false)), true, "", false));
         }
         return new ParsedColumn(
                 new ColumnDefinition(

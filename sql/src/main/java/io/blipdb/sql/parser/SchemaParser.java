@@ -232,12 +232,13 @@ final class SchemaParser {
         tokens.expect("INDEX");
         boolean ifNotExists = acceptIfNotExists(tokens);
         String name = NameParser.parseIdentifier(tokens);
+        boolean usesHash = ConstraintParser.isAtHashAlgorithm(tokens);
         ConstraintParser.acceptIndexAlgorithm(tokens);
         tokens.expect("ON");
         return completeIndexStatement(
                 tokens,
                 NameParser.parseTableName(tokens),
-                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name)),
+                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name, usesHash)),
                 ifNotExists);
     }
 

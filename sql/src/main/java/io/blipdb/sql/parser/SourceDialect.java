@@ -22,6 +22,11 @@ public record SourceDialect(
     /** Precedes a column's name in the name of a table check that stands for MariaDB's check of that column. */
     public static final String COLUMN_CHECK_PREFIX = "column:";
 
+    /** Returns the column that follows {@link #COLUMN_CHECK_PREFIX} in {@code checkName}, or null without that prefix. */
+    public static @Nullable String findCheckedColumnName(String checkName) {
+        return checkName.startsWith(COLUMN_CHECK_PREFIX) ? checkName.substring(COLUMN_CHECK_PREFIX.length()) : null;
+    }
+
     /** Returns BlipDB's own dialect, for a MariaDB that calls BlipDB's default collation {@code collationName}. */
     public static SourceDialect ofOwnStatements(ParserOptions options, String collationName) {
         return new SourceDialect(
@@ -33,9 +38,14 @@ public record SourceDialect(
         return new DefinitionTranslator(createTokenTranslator(text).translateTokens(), this).translateDefinitions();
     }
 
-    /** Returns whether {@code text} is ALTER or RENAME TABLE IF EXISTS of one table. Its translation lacks that condition. */
+    /** Returns whether {@code text} is ALTER or RENAME TABLE IF EXISTS. Its translation lacks that condition. */
     public boolean isConditionalAlteration(byte[] text) {
         return createTokenTranslator(text).isConditionalAlteration();
+    }
+
+    /** Returns whether {@code text} is CREATE OR REPLACE DATABASE. Its translation lacks OR REPLACE. */
+    public boolean replacesDatabase(byte[] text) {
+        return createTokenTranslator(text).replacesDatabase();
     }
 
     /** Returns whether {@code text} is ALTER IGNORE TABLE. Its translation lacks IGNORE. */

@@ -67,14 +67,22 @@ final class TokenTranslator {
     }
 
     boolean isConditionalAlteration() {
-        boolean isSingleRename = matchesAt(0, "RENAME")
-                && lexemes.stream().noneMatch(lexeme -> lexeme.text().equals(","));
-        return (matchesAt(0, "ALTER") || isSingleRename) && matchesAt(1, "TABLE", "IF", "EXISTS");
+        return (matchesAt(0, "ALTER", "TABLE") || isTableRename()) && matchesAt(2, "IF", "EXISTS");
+    }
+
+    boolean replacesDatabase() {
+        return matchesAt(0, "CREATE", "OR", "REPLACE") && (matchesAt(3, "DATABASE") || matchesAt(3, "SCHEMA"));
+    }
+
+    private boolean isTableRename() {
+        return matchesAt(0, "RENAME", "TABLE") || matchesAt(0, "RENAME", "TABLES");
     }
 
     String translateTokens() {
         if (isConditionalAlteration()) {
             removeLexemes(2, 2);
+        } else if (replacesDatabase()) {
+            removeLexemes(1, 2);
         }
         if (dialect.isMariaDb()) {
             removeLockTimeouts();
@@ -131,7 +139,7 @@ final class TokenTranslator {
 
     /** WAIT and NOWAIT follow the name of an existing table, or the columns of CREATE INDEX. */
     private void removeLockTimeouts() {
-        boolean isRename = matchesAt(0, "RENAME", "TABLE") || matchesAt(0, "RENAME", "TABLES");
+        boolean isRename = isTableRename();
         if (isRename || matchesAt(0, "ALTER", "TABLE") || matchesAt(0, "TRUNCATE", "TABLE")) {
             removeLockTimeout(skipTableName(2));
         } else if (matchesAt(0, "TRUNCATE")) {

@@ -38,8 +38,8 @@ class MariaDbFollowerTest {
         followed.startAt(followed.getSource().readLogEnd());
         followScript("""
                 DROP DATABASE IF EXISTS shop;
-                DROP USER IF EXISTS seller@localhost;
-                DROP ROLE IF EXISTS sales;
+                DROP USER IF EXISTS seller@localhost, buyer@localhost;
+                DROP ROLE IF EXISTS sales, support;
                 CREATE DATABASE shop;
                 CREATE TABLE shop.seat (id INT PRIMARY KEY);
                 CREATE USER seller@localhost IDENTIFIED BY '%s'""".formatted(PASSWORD));
@@ -260,9 +260,10 @@ class MariaDbFollowerTest {
     void loadedGeneratedColumnNestsJsonAsTheSourceDoes() throws Exception {
         String definition =
                 "CREATE TABLE shop.sale (details LONGTEXT COLLATE utf8mb4_bin CHECK (json_valid(details)), list TEXT AS (JSON_ARRAY(details)))";
+        String insert = "INSERT INTO shop.sale (details) VALUES ('{}')";
         executeSql(followed.getNode(), definition);
-        followScript("SET sql_log_bin = 0; %s; SET sql_log_bin = 1; INSERT INTO shop.sale (details) VALUES ('{}')"
-                .formatted(definition));
+        executeSql(followed.getNode(), insert);
+        followScript("SET sql_log_bin = 0; %s; %s".formatted(definition, insert));
 
         assertEqualRows("SELECT list FROM shop.sale");
     }
@@ -288,9 +289,65 @@ class MariaDbFollowerTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "validated_text_nests_as_document", message = "the nested type.*OBJECT")
     void validatedTextOfAMySqlDumpIsNestedAsInMySql() throws Exception {
         assertTextIsNestedAsAString(", CONSTRAINT `sale_chk_1` CHECK (json_valid(`details`))");
+    }
+
+    @Test
+    void jsonColumnOfAReloadedDumpIsNestedAsADocument() throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON)");
+        for (int loadCount = 0; loadCount < 2; loadCount++) {
+            String definition = executeSql(followed.getNode(), "SHOW CREATE TABLE shop.sale")
+                    .getLast();
+            executeSql(
+                    followed.getNode(), definition.replace("CREATE TABLE `sale`", "CREATE OR REPLACE TABLE shop.sale"));
+        }
+        followScript("INSERT INTO shop.sale VALUES ('{}')");
+
+        assertEqualRows("SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (%s, list TEXT AS (JSON_ARRAY(details, note)))",
+                "CREATE TABLE sale (%s); ALTER TABLE sale ADD list TEXT AS (JSON_ARRAY(details, note))",
+                "CREATE TABLE sale (%s); ALTER TABLE sale RENAME COLUMN note TO remark; ALTER TABLE sale RENAME COLUMN remark TO note"
+            })
+    void checkOfAnotherColumnMakesItsOwnerJson(String script) throws Exception {
+        String columns =
+                "details LONGTEXT COLLATE utf8mb4_bin, note LONGTEXT COLLATE utf8mb4_bin CHECK (json_valid(`details`))";
+        followScript(
+                "USE shop; " + script.formatted(columns) + "; INSERT INTO sale (details, note) VALUES ('[1]', '[2]')");
+
+        assertEqualRows("SELECT *, CONCAT(JSON_ARRAY(details, note)) FROM shop.sale");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MAX(details)",
+                "MAX(IFNULL(details, JSON_OBJECT()))",
+                "MIN(IFNULL(details, details))",
+                "IFNULL(MAX(details), JSON_ARRAYAGG(1))",
+                "FIRST_VALUE(details) OVER ()",
+                "FIRST_VALUE(IFNULL(details, JSON_OBJECT())) OVER ()",
+                "LEAD(IFNULL(details, details), 0) OVER (ORDER BY note)"
+            })
+    void aggregateIsJsonOnlyForAColumn(String expression) throws Exception {
+        assertEqualRowsOfJsonAndText("SELECT CONCAT(JSON_ARRAY(%s)) FROM shop.sale".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"document", "CAST(note AS JSON)", "(SELECT document)", "document->'$'"})
+    void conditionalOfJsonTextAndADocumentIsNestedAsADocument(String operand) throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON, note TEXT); INSERT INTO shop.sale VALUES ('[1]', '[2]')");
+        executeSql(followed.getNode(), "ALTER TABLE shop.sale ADD document JSON");
+
+        assertThat(executeSql(
+                        followed.getNode(),
+                        "SELECT CONCAT(JSON_ARRAY(IFNULL(details, %s))) FROM shop.sale".formatted(operand)))
+                .containsExactly("[[1]]");
     }
 
     private void assertTextIsNestedAsAString(String check) throws SQLException {
@@ -323,7 +380,6 @@ class MariaDbFollowerTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "grouped_json_conditional_is_refused", message = "the client's error.*but was: 1055")
     void groupingByJsonOrOtherTextIsAccepted() throws Exception {
         followScript("CREATE TABLE shop.sale (details JSON, note TEXT); GRANT SELECT ON shop.* TO seller@localhost");
 
@@ -373,7 +429,6 @@ class MariaDbFollowerTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "follower_drops_renamed_check", message = "the client's error.*but was: 0")
     void checkIsNotDroppedByANameThatTheSourceLacks() throws Exception {
         followScript("""
                 GRANT INSERT ON shop.* TO seller@localhost;
@@ -386,6 +441,27 @@ class MariaDbFollowerTest {
     }
 
     @Test
+    void checkOfAColumnIsNotDroppedByItsGeneratedName() throws Exception {
+        followScript("""
+                GRANT INSERT ON shop.* TO seller@localhost;
+                CREATE TABLE shop.sale (price INT CHECK (price > 0));
+                ALTER TABLE shop.sale DROP CONSTRAINT IF EXISTS sale_chk_1""");
+
+        assertEqualErrorCodes(PASSWORD, "INSERT INTO shop.sale VALUES (0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"draft_chk_1", "sale_chk_1"})
+    void conditionalCheckWithTheNameOfARenamedOneStopsReplication(String name) throws Exception {
+        followScript(
+                "USE shop; CREATE TABLE draft (price INT, CONSTRAINT draft_chk_1 CHECK (price > 0)); RENAME TABLE draft TO sale");
+
+        assertScriptStopsReplication(
+                "ALTER TABLE shop.sale ADD CONSTRAINT IF NOT EXISTS %s CHECK (price < 9)".formatted(name),
+                "has another name here");
+    }
+
+    @Test
     void functionalIndexThatNestsJsonAsAStringHidesNoRow() throws Exception {
         followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('[1]')");
         executeSql(followed.getNode(), "CREATE INDEX by_depth ON shop.sale ((JSON_DEPTH(JSON_ARRAY(details))))");
@@ -395,11 +471,62 @@ class MariaDbFollowerTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"JSON_ARRAY(details)", "JSON_VALUE(details, '$[0]')"})
+    void otherValueOfAVirtualColumnStopsReplicationUntilItIsStored(String expression) throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON, computed TEXT AS (%s))".formatted(expression));
+
+        assertScriptStopsReplication(
+                "INSERT INTO shop.sale (details) VALUES ('[true, 12345678901234567.89]')",
+                "Virtual column shop.sale.computed");
+
+        executeSql(
+                followed.getNode(),
+                "ALTER TABLE shop.sale DROP computed, ADD computed TEXT AS (%s) STORED".formatted(expression));
+        executeSql(followed.getNode(), "START REPLICA");
+        followScript("INSERT INTO shop.seat VALUES (1)");
+        assertEqualRows("SELECT computed FROM shop.sale");
+    }
+
+    @Test
+    void virtualColumnThatCouldDifferForExistingRowsStopsReplication() throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('[true]')");
+
+        assertScriptStopsReplication(
+                "ALTER TABLE shop.sale ADD paid TEXT AS (JSON_VALUE(details, '$[0]'))",
+                "JSON_VALUE by MariaDB's rules");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FULL", "NOBLOB", "MINIMAL"})
+    void virtualColumnsWithEqualOrSessionDependentValuesAreFollowed(String rowImage) throws Exception {
+        followScript("""
+                USE shop;
+                SET binlog_row_image = %s;
+                CREATE TABLE sale (
+                    id INT PRIMARY KEY, details JSON, sold_at TIMESTAMP NULL, changed_at DATETIME(6) ON UPDATE NOW(6),
+                    name CHAR(9) AS (JSON_VALUE(details, '$.name')), price DECIMAL(6, 2) AS (JSON_VALUE(details, '$.price')),
+                    label TEXT AS (CONCAT(name, price)), third DECIMAL(9, 4) AS (id / 3), growth DOUBLE AS (EXP(id)),
+                    changed_micros INT AS (MICROSECOND(changed_at)),
+                    sold_hour INT AS (HOUR(sold_at)), next_hour INT AS (sold_hour + 1),
+                    month_name TEXT AS (MONTHNAME(changed_at)), month_label TEXT AS (UPPER(month_name)), KEY (name));
+                SET time_zone = '+09:00', lc_time_names = 'fi_FI';
+                INSERT INTO sale (id, details, sold_at) VALUES (1, '{"name": "a ", "price": 1.50}', '2024-05-02'), (2, NULL, NULL);
+                INSERT INTO sale (id) VALUES (1) ON DUPLICATE KEY UPDATE sold_at = '2024-05-03';
+                INSERT INTO sale (id, details) SELECT id + 2, details FROM sale;
+                REPLACE INTO sale (id, details) VALUES (3, '{"name": "b"}');
+                INSERT INTO seat VALUES (2);
+                UPDATE sale JOIN seat USING (id) SET details = '{"price": 2}';
+                UPDATE sale SET id = id + 10""".formatted(rowImage));
+
+        assertEqualRows("SELECT name, price, label, third, changed_micros FROM shop.sale ORDER BY id");
+    }
+
+    @Test
     @ExpectedFailure(issue = "followed_virtual_column_differs", message = "the follower's rows")
-    void virtualColumnHasTheValueOfTheSource(String expression) throws Exception {
-        followScript(
-                "CREATE TABLE shop.sale (details JSON, computed TEXT AS (%s)); INSERT INTO shop.sale (details) VALUES ('[true, 12345678901234567.89]')"
-                        .formatted(expression));
+    void virtualColumnThatARowImageOmitsHasTheValueOfTheSource() throws Exception {
+        followScript("""
+                SET binlog_row_image = MINIMAL;
+                CREATE TABLE shop.sale (id INT PRIMARY KEY, details JSON, computed TEXT AS (JSON_VALUE(details, '$[0]')));
+                INSERT INTO shop.sale (id, details) VALUES (1, '[true]')""");
 
         assertEqualRows("SELECT computed FROM shop.sale");
     }
@@ -409,7 +536,7 @@ class MariaDbFollowerTest {
             strings = {
                 "ALTER IGNORE TABLE sale ADD CHECK (JSON_VALUE(details, '$[0]') <> '1' OR details = '[1]')",
                 "ALTER IGNORE TABLE sale ADD paid VARCHAR(9) AS (JSON_VALUE(details, '$[0]')), ADD UNIQUE (paid)",
-                "ALTER TABLE sale ADD paid VARCHAR(9) AS (JSON_VALUE(details, '$[0]')); ALTER IGNORE TABLE sale ADD UNIQUE (paid)"
+                "ALTER TABLE sale ADD paid VARCHAR(9) AS (LEFT(details, 1)); ALTER IGNORE TABLE sale ADD UNIQUE (paid)"
             })
     void alterationThatHasDeletedRowsByAnExpressionStopsReplication(String script) throws Exception {
         followScript("CREATE TABLE shop.sale (details TEXT); INSERT INTO shop.sale VALUES ('[1]'), ('[true]')");
@@ -418,15 +545,17 @@ class MariaDbFollowerTest {
         assertThat(followed.waitForPosition(followed.getSource().readLogEnd())).contains("a check or a virtual column");
     }
 
-    @Test
-    @ExpectedFailure(issue = "follower_skips_analyzed_write", message = "the follower's error")
-    void analyzedWriteInStatementFormatStopsReplication() throws Exception {
-        followScript("INSERT INTO shop.seat VALUES (1)");
-        followed.getSource().executeSql("SET binlog_format = STATEMENT; ANALYZE UPDATE shop.seat SET id = 2");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ANALYZE UPDATE shop.seat SET id = 2",
+                "analyze format=json delete from shop.seat",
+                "BEGIN; UPDATE shop.seat, shop.sale SET id = 2, price = 2; ROLLBACK"
+            })
+    void analyzedOrRolledBackWriteInStatementFormatStopsReplication(String script) throws Exception {
+        followScript("CREATE TABLE shop.sale ENGINE = MyISAM SELECT 1 AS price; INSERT INTO shop.seat VALUES (1)");
 
-        assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
-                .as("the follower's error")
-                .isNotEmpty();
+        assertScriptStopsReplication("SET binlog_format = STATEMENT; " + script, "binlog_format = ROW");
     }
 
     @Test
@@ -498,13 +627,42 @@ class MariaDbFollowerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DROP USER seller@localhost, missing", "DROP VIEW shop.report, shop.missing"})
+    @ValueSource(
+            strings = {
+                "DROP USER seller@localhost, missing",
+                "DROP VIEW shop.report, shop.missing",
+                "drop view shop.seat, shop.missing, shop.report",
+                "DROP ROLE missing, sales",
+                "ALTER USER missing IDENTIFIED BY 'changed', seller@localhost IDENTIFIED BY 'changed'",
+                "CREATE USER seller@localhost IDENTIFIED BY 'changed', buyer@localhost",
+                "CREATE ROLE sales, support"
+            })
+    void statementThatFailedForSomeNamesIsFollowed(String sql) throws Exception {
+        followScript("""
+                CREATE VIEW shop.report AS SELECT 1;
+                CREATE ROLE sales;
+                GRANT SELECT ON shop.* TO sales;
+                GRANT sales TO seller@localhost;
+                SET DEFAULT ROLE sales FOR seller@localhost""");
+        assertThatThrownBy(() -> followed.getSource().executeSql(sql))
+                .hasMessageFindingMatch("failed for|Unknown VIEW");
+
+        followScript("INSERT INTO shop.seat VALUES (1)");
+
+        assertEqualRows("SHOW TABLES FROM shop");
+        assertEqualRows(
+                "SELECT COUNT(*) FROM mysql.user WHERE user IN ('seller', 'buyer', 'sales', 'support', 'missing')");
+        assertEqualErrorCodes(PASSWORD, QUERY);
+    }
+
+    @Test
     @ExpectedFailure(
             issue = "follower_stops_at_partly_failed_drop",
             message = "the follower's error.*failed on the source")
-    void partlyFailedDropOfUsersOrViewsIsFollowed(String sql) throws Exception {
-        followScript("CREATE VIEW shop.report AS SELECT 1");
-        assertThatThrownBy(() -> followed.getSource().executeSql(sql)).hasMessageContaining("missing");
+    void partlyFailedRenameOfUsersIsFollowed() throws Exception {
+        assertThatThrownBy(() -> followed.getSource()
+                        .executeSql("RENAME USER seller@localhost TO buyer@localhost, missing TO other"))
+                .hasMessageContaining("missing");
 
         followScript("INSERT INTO shop.seat VALUES (1)");
     }
@@ -557,11 +715,69 @@ class MariaDbFollowerTest {
     @ValueSource(
             strings = {
                 "RENAME TABLE IF EXISTS shop.seat TO shop.sale, shop.missing TO shop.seat",
-                "CREATE OR REPLACE DATABASE shop"
+                "USE shop; RENAME TABLES IF EXISTS seat TO draft, seat TO other, draft WAIT 60 TO sale",
+                "USE shop; RENAME TABLE IF EXISTS missing TO draft, draft TO sale",
+                "CREATE OR REPLACE DATABASE shop",
+                "USE shop; CREATE OR REPLACE SCHEMA shop CHARSET utf8mb4; CREATE TABLE shop.sale SELECT 1 AS id",
+                "DROP DATABASE shop; CREATE OR REPLACE DATABASE shop"
             })
-    @ExpectedFailure(issue = "follower_stops_at_mariadb_syntax", message = "the follower's error.*support")
     void conditionalRenameOrReplacementIsFollowed(String sql) throws Exception {
         followScript(sql);
+
+        assertEqualRows("SHOW TABLES FROM shop");
+        assertEqualRows("SELECT default_collation_name FROM information_schema.schemata WHERE schema_name = 'shop'");
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "follower_stops_at_mariadb_syntax",
+            message = "the follower's error.*SET STATEMENT with sql_mode")
+    void statementWithItsOwnSqlModeIsFollowed() throws Exception {
+        followScript("SET STATEMENT sql_mode = '' FOR ALTER TABLE shop.seat ADD price INT");
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "follower_stops_at_mariadb_syntax",
+            message = "the follower's error.*generated column dependency")
+    void renamedOperandOfAGeneratedColumnIsFollowed() throws Exception {
+        followScript(
+                "CREATE TABLE shop.sale (price INT, total INT AS (price * 2)); ALTER TABLE shop.sale RENAME COLUMN price TO cost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE sale (id INT PRIMARY KEY, code INT, note TEXT, UNIQUE USING HASH (code), UNIQUE (note))",
+                "CREATE TABLE sale (id INT, code INT, note TEXT); CREATE UNIQUE INDEX by_code USING HASH ON sale (code)",
+                "CREATE TABLE sale (id INT, code INT, note TEXT, UNIQUE (code) USING HASH); ALTER TABLE sale ADD total BIGINT",
+                "CREATE TABLE draft (id INT, code INT, note TEXT, UNIQUE (code) USING HASH); CREATE TABLE sale LIKE draft"
+            })
+    void rowsOfATableWithAHashKeyAreFollowed(String script) throws Exception {
+        followScript("USE shop; " + script + """
+                ;
+                INSERT INTO sale (id, code, note) VALUES (1, 1, 'a'), (2, 2, 'b');
+                UPDATE sale SET code = 3 WHERE id = 1;
+                DELETE FROM sale WHERE id = 2""");
+
+        assertEqualRows("SELECT * FROM shop.sale");
+    }
+
+    @Test
+    void missingColumnOfATableWithoutAHashKeyStopsReplication() throws Exception {
+        followScript("CREATE TABLE shop.sale (code INT, UNIQUE (code), KEY (code) USING HASH)");
+
+        assertScriptStopsReplication(
+                "SET sql_log_bin = 0; ALTER TABLE shop.sale ADD total BIGINT; SET sql_log_bin = 1; INSERT INTO shop.sale VALUES (1, 1)",
+                "has 1 columns here");
+    }
+
+    private void assertScriptStopsReplication(String script, String expectedMessage) throws Exception {
+        followed.getSource().executeSql(script);
+
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                .as("the follower's error")
+                .contains(expectedMessage);
     }
 
     private void assertEqualRows(String query) throws SQLException {

@@ -22,6 +22,13 @@ class MariaDbMigrationCheckTest {
                     CREATE TABLE shop.cart (document JSON);
                     CREATE TABLE shop.sale (document TEXT CHECK (JSON_VALID(document)));
                     CREATE VIEW shop.label AS SELECT 'json_value(' AS json_text;
+                    CREATE VIEW shop.sale_time AS SELECT CAST('2020-01-01 10:00:00.9' AS DATETIME) AS sold_at;
+                    CREATE VIEW shop.pattern AS SELECT document REGEXP 'a' AS is_match FROM shop.cart;
+                    CREATE VIEW shop.summary AS WITH part (body) AS (SELECT body FROM shop.mail)
+                        SELECT COUNT(*) AS row_count, RANK() OVER (ORDER BY UPPER(body)) AS position
+                        FROM part LEFT JOIN shop.cart ON body = document
+                        WHERE EXISTS (SELECT 1 FROM shop.sale) AND NOT (body IN ('a', 'b') AND body = ANY (SELECT 'c' UNION SELECT 'd'))
+                        GROUP BY body;
                     CREATE VIEW shop.flag AS SELECT JSON_VALUE('{"paid": true}', '$.paid') AS paid""");
             List<String> findings = new CopyOnWriteArrayList<>();
             var check = new MigrationCheck(
@@ -33,7 +40,11 @@ class MariaDbMigrationCheckTest {
             assertThat(findings)
                     .filteredOn(finding -> finding.contains("`shop`."))
                     .containsExactlyInAnyOrder(
-                            "DIFFERS table `shop`.`mail`", "DIFFERS table `shop`.`sale`", "DIFFERS view `shop`.`flag`");
+                            "DIFFERS table `shop`.`mail`",
+                            "DIFFERS table `shop`.`sale`",
+                            "DIFFERS view `shop`.`flag`",
+                            "DIFFERS view `shop`.`sale_time`",
+                            "DIFFERS view `shop`.`pattern`");
         }
     }
 

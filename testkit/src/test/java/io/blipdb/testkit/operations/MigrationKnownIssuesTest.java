@@ -43,7 +43,7 @@ class MigrationKnownIssuesTest {
     void viewWithAnotherResultIsReported() throws Exception {
         String script = """
                 CREATE DATABASE report;
-                CREATE VIEW report.flag AS SELECT CAST('2020-01-01 10:00:00.9' AS DATETIME) AS paid""";
+                CREATE VIEW report.flag AS SELECT 1 / 3 = 0.3333 AS paid""";
         mariaDb.executeSql(script);
         try (Connection source = mariaDb.openConnection();
                 Connection target = Operator.openConnection(node)) {

@@ -46,6 +46,7 @@ public final class ReplicatedExpressions {
     private final Set<String> recollatedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     private final List<String> fractionalTimeNames = new ArrayList<>();
+    private final Map<String, String> newVirtualTextsByColumn = new TreeMap<>();
     private final List<Column> keptStoredColumns = new ArrayList<>();
 
     public ReplicatedExpressions(Table table, List<AlterAction> actions) {
@@ -78,11 +79,8 @@ public final class ReplicatedExpressions {
                     table, fractionalTimeNames.getFirst(), "giving NOW() the fraction of its column, as MariaDB does");
         }
         computedNodesByColumn.forEach((name, nodes) -> {
-            for (ExpressionNode node : nodes) {
-                if (isMariaDb && !signatures.isCommon(node)) {
-                    String operation = Ascii.toUpperCase(CommonSignatures.getOperationName(node));
-                    throw ReplicatedValues.createError(table, name, "computing " + operation + " by MariaDB's rules");
-                }
+            if (isMariaDb) {
+                requireCommonSignatures(name, nodes);
             }
             if (keptStoredColumns.stream().anyMatch(column -> column.name().equals(name))
                     && readsColumn(nodes, recollatedNames)
@@ -90,6 +88,20 @@ public final class ReplicatedExpressions {
                 throw ReplicatedValues.createError(table, name, "changing the collation of an operand");
             }
         });
+    }
+
+    /** Refuses a new virtual column that could give the existing rows other values than in MariaDB. */
+    public void checkVirtualColumns() {
+        newVirtualTextsByColumn.forEach((name, text) -> requireCommonSignatures(name, expandNodes(text)));
+    }
+
+    private void requireCommonSignatures(String columnName, List<ExpressionNode> nodes) {
+        for (ExpressionNode node : nodes) {
+            if (!signatures.isCommon(node)) {
+                String operation = Ascii.toUpperCase(CommonSignatures.getOperationName(node));
+                throw ReplicatedValues.createError(table, columnName, "computing " + operation + " by MariaDB's rules");
+            }
+        }
     }
 
     /** A table is copied under the default settings here, and under those of its session on a source. */
@@ -178,6 +190,8 @@ public final class ReplicatedExpressions {
             generationsByColumn.put(column.name(), generation.text());
             if (column.stored()) {
                 computedTexts.put(column.name(), generation.text());
+            } else {
+                newVirtualTextsByColumn.put(column.name(), generation.text());
             }
         }
     }

@@ -8,6 +8,8 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.binder.table.SessionDependencies;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.binlog.RowEvent;
 import io.blipdb.sql.binlog.SourceColumn;
 import io.blipdb.sql.catalog.Column;
@@ -26,6 +28,7 @@ import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriterPlanningContext;
+import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -45,6 +48,9 @@ final class RowEventTarget {
     private final int[] positions;
 
     private final List<SourceColumn> sourceColumns;
+
+    /** The source's indexes of the columns that {@link #requireEqualVirtualValues} compares; null until it needs them. */
+    private @Nullable BitSet comparedVirtualColumns;
 
     RowEventTarget(TableMapEventData tableMap, WriterPlanningContext planning) {
         this.tableMap = tableMap;
@@ -73,13 +79,20 @@ final class RowEventTarget {
                 .toList();
     }
 
-    /** MariaDB ends a row with a hidden BIGINT for each long unique key, which holds the hash of the key's value. */
+    /** MariaDB ends a row with a hidden BIGINT for each unique key that is long or USING HASH, which holds the hash of its value. */
     private boolean endsWithHashColumns() {
         byte[] types = tableMap.getColumnTypes();
         long longKeyCount = table.getIndexes().stream()
                 .filter(index -> IndexPart.isLongKey(index.parts(), table.getColumns()))
                 .count();
-        return types.length == positions.length + longKeyCount
+        // MariaDB turns a short hash key into an ordinary one when it alters the table.
+        long maxKeyCount = table.getDefinition().declaredStorage().mayHaveHashKey()
+                ? table.getIndexes().stream()
+                        .filter(index -> index.unique() && !index.isPrimary())
+                        .count()
+                : longKeyCount;
+        return types.length >= positions.length + longKeyCount
+                && types.length <= positions.length + maxKeyCount
                 && IntStream.range(positions.length, types.length)
                         .allMatch(index -> types[index] == ColumnType.LONGLONG.getCode());
     }
@@ -120,6 +133,7 @@ final class RowEventTarget {
             if (oldRow == null) {
                 fillDefaults(afterColumns, row, context);
             }
+            @Nullable Object[] image = event.isFromMariaDb() ? row.clone() : null;
             // The source computed its stored values under the settings of a session, such as its time zone.
             writer.getRules()
                     .completeRow(
@@ -127,6 +141,9 @@ final class RowEventTarget {
                             context,
                             column -> isStored(column.getColumn())
                                     && (oldRow != null || containsColumn(afterColumns, column.getPosition())));
+            if (image != null) {
+                requireEqualVirtualValues(row, afterColumns, image);
+            }
             if (oldRow != null) {
                 writer.updateRow(oldRow, row, context);
             } else {
@@ -139,6 +156,48 @@ final class RowEventTarget {
                 ids.recordRow(row);
             }
         }
+    }
+
+    /** MariaDB logs the values of virtual columns, and some of its functions give other results than MySQL's. */
+    private void requireEqualVirtualValues(@Nullable Object[] row, BitSet columns, @Nullable Object[] image) {
+        if (comparedVirtualColumns == null) {
+            comparedVirtualColumns = IntStream.range(0, positions.length)
+                    .filter(index -> isVirtual(table.getColumns().get(positions[index]))
+                            && hasFixedValue(table.getColumns().get(positions[index])))
+                    .collect(BitSet::new, BitSet::set, BitSet::or);
+        }
+        for (int index = comparedVirtualColumns.nextSetBit(0);
+                index >= 0;
+                index = comparedVirtualColumns.nextSetBit(index + 1)) {
+            int position = positions[index];
+            if (columns.get(index) && !sourceColumns.get(index).matchesValue(row[position], image[position])) {
+                throw SqlException.withMessage(
+                        ErrorCode.REPLICA_CONVERSION_FAILED,
+                        "Virtual column %s.%s gets another value here than on the source; change its expression here, or add it again as STORED"
+                                .formatted(
+                                        table.getQualifiedName(),
+                                        table.getColumns().get(position).name()));
+            }
+        }
+    }
+
+    /** Returns false for a virtual {@code column} that depends on a session, or on the last bits of a floating-point result. */
+    private boolean hasFixedValue(Column column) {
+        return !isVirtual(column)
+                || (column.type().kind() != TypeKind.FLOAT
+                        && column.type().kind() != TypeKind.DOUBLE
+                        && column.type().kind() != TypeKind.TIMESTAMP
+                        && !SessionDependencies.dependsOnTimeZone(column, table)
+                        && SessionDependencies.findSettings(column).isEmpty()
+                        && TableExpressions.findColumnNames(
+                                        Objects.requireNonNull(column.source().expression()))
+                                .stream()
+                                .allMatch(
+                                        name -> hasFixedValue(table.getColumns().get(table.findColumnPosition(name)))));
+    }
+
+    private static boolean isVirtual(Column column) {
+        return column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL;
     }
 
     private @Nullable Object[] createEmptyRow() {

@@ -52,7 +52,12 @@ public sealed interface TableElement {
     }
 
     record IndexDefinition(
-            IndexKind kind, @Nullable String name, List<IndexedColumn> columns, boolean visible, String comment)
+            IndexKind kind,
+            @Nullable String name,
+            List<IndexedColumn> columns,
+            boolean visible,
+            String comment,
+            boolean usesHash)
             implements TableElement {}
 
     /** NO_ACTION also stands for an absent clause. */

@@ -297,6 +297,19 @@ class BlockScope implements Scope {
                 : JsonTextOperands.isJsonTextColumn(table, column.position());
     }
 
+    @Override
+    public boolean hasJsonType(ExpressionNode node) {
+        Conjunct.Operand subquery = boundSubqueries.get(node);
+        if (subquery != null) {
+            return subquery.expression().type().kind() == TypeKind.JSON;
+        }
+        List<TableColumn> matches =
+                findMatches(node instanceof ExpressionNode.InsertedValue(ColumnReference column) ? column : node);
+        return matches.isEmpty()
+                ? environment.outerScope() != null && environment.outerScope().hasJsonType(node)
+                : matches.getFirst().getDescription().type().kind() == TypeKind.JSON;
+    }
+
     /** In WHERE, MySQL's IS NULL also finds the zero date in a DATE or DATETIME column that is NOT NULL. */
     final boolean matchesZeroDate(ExpressionNode.IsNull test) {
         TableColumn column = clause == Clause.WHERE && !test.negated() ? findColumn(test.operand()) : null;

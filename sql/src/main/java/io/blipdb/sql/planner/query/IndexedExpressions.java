@@ -52,8 +52,7 @@ record IndexedExpressions(BlockScope scope) {
                 && !OutdatedValues.mayDifferFromQuery(column, requireNonNull(source.getTable()))
                 && !SessionDependencies.dependsOnTimeZone(column, requireNonNull(source.getTable()))
                 && SessionDependencies.findSettings(column).isEmpty()
-                && !ExpressionNodes.containsMatch(
-                        node, new JsonTextOperands(scope.createExpressionBinder(), scope)::nestsJsonText)
+                && !ExpressionNodes.containsMatch(node, new JsonTextOperands(scope)::nestsJsonText)
                 && hasSameOrder(scope.bindExpression(node).type(), column.type());
     }
 

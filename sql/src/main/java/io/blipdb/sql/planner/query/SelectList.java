@@ -143,7 +143,7 @@ final class SelectList {
             scope.getState().getExplicitCollationSlots().set(slot);
         }
         if (JsonTextOperands.isJsonTextType(expression.type())
-                && new JsonTextOperands(scope.createExpressionBinder(), scope).isJsonText(nodes.get(outputs.size()))) {
+                && new JsonTextOperands(scope).isJsonText(nodes.get(outputs.size()))) {
             scope.getState().getJsonTextSlots().set(slot);
         }
         if (expression.coercibility().yieldsToColumn() && (bound.dependencies() & Dependencies.COMPUTED) == 0) {
