@@ -14,3 +14,17 @@ The wait alone passed the finder's script, because its pauses are shorter, but n
 **Test.** `OrphanedLockTest.movedAutocommitStatementGetsTheRowOfItsFirstAttempt`.
 
 **Cost.** Such a statement waits for the revocation, or for 0.9 s beside a long autocommit statement of a healthy node. A rule of the lock table changes.
+
+## The late request of the first attempt
+
+**Found by** an independent test of that fix.
+
+**Symptom.** The same answers, just after the paused node resumes. Eighteen pauses gave 18 clients 9 of them in 28,503 statements.
+
+**Cause.** The node had not broadcast the first attempt's request before its pause. Only transactions that can move named their stream in lock requests, so the fence admitted it, and the client's next statement met that lock.
+
+**Fix.** From cluster version 4, autocommit statements name their stream too. The wait above includes the statements of the session's own node, since a move can choose another channel to the same node.
+
+**Test.** `OrphanedLockTest.lateLockRequestOfAMovedAutocommitStatementTakesNoLock`.
+
+**Cost.** About 10 bytes in each lock request of a routed autocommit statement.

@@ -128,7 +128,7 @@ final class HolderMonitor {
         List<LockCommand> revocations = new ArrayList<>();
         Set<Integer> failedMemberIds = new HashSet<>();
         for (LockHolder holder : table.getHolders()) {
-            boolean isSingleStatement = holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT);
+            boolean isSingleStatement = holder.identity.isSingleStatement();
             if (hasFailed(holder, nowNanos)
                     && ((isSingleStatement && areStatementsAwaited) || table.findBlockingLock(holder) != null)) {
                 failedMemberIds.add(holder.memberId);

@@ -295,7 +295,7 @@ public final class LockManager {
 
     /** See {@link io.blipdb.replication.Transaction#awaitSingleStatements}. */
     public synchronized @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements(LockOwner owner) {
-        return statementWaits.addWait(owner, memberId, ticker.read());
+        return statementWaits.addWait(owner, ticker.read());
     }
 
     /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as far as this node knows. */

@@ -83,7 +83,8 @@ public final class LockOwner {
     /** Tells whether the transaction ends with its current statement. Its first lock command fixes that. */
     public void setSingleStatement(boolean isSingleStatement) {
         if (!hasSentCommand && !identity.isMovable()) {
-            identity = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
+            OwnerIdentity chosen = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
+ identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
         }
     }
 

@@ -179,7 +179,7 @@ final class LockRequests {
             }
             case LockEvent.Fenced fenced -> {
                 // The session's next node takes the earlier locks over, whatever this failure ends.
-                if (owner.holdsPromisedLocks) {
+                if (owner.holdsPromisedLocks && owner.identity.isMovable()) {
                     owner.prepareMove();
                 }
                 answerRequest(
@@ -299,7 +299,7 @@ final class LockRequests {
         wait.requestId = ++lastRequestId;
         LockCommand.Request request = wait.requestFactory.apply(wait.requestId);
         wait.sentNanos = ticker.read();
-        wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.equals(OwnerIdentity.SINGLE_STATEMENT);
+        wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.isSingleStatement();
         wait.isAnswered = false;
         wait.failure = null;
         sendCommand(owner, request);

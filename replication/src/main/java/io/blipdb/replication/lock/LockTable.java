@@ -522,7 +522,7 @@ final class LockTable {
     /** From cluster version 4 a single statement needs no queued waiter; see {@link SingleStatementWaits}. */
     private @Nullable Access findRevocableLock(LockHolder holder) {
         boolean needsNoWaiter = clusterVersion >= VersionRange.VERSION_4
-                && holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT)
+                && holder.identity.isSingleStatement()
                 && !holder.grantedLocks.isEmpty();
         return needsNoWaiter ? holder.grantedLocks.getFirst().access : findBlockingLock(holder);
     }

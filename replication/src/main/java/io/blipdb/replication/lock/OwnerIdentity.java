@@ -26,6 +26,10 @@ record OwnerIdentity(long ownerId, int attempt, long channelId, int streamId) {
         return channelId != 0;
     }
 
+    boolean isSingleStatement() {
+        return ownerId == SINGLE_STATEMENT.ownerId && attempt == SINGLE_STATEMENT.attempt;
+    }
+
     boolean isMovable() {
         return ownerId != 0;
     }

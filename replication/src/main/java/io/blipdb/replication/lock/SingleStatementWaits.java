@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The moved autocommit statements that wait for their first attempt to lose its locks. That attempt has no identity, so
- * they wait for every single statement of another member. The monitor of the {@link LockManager} guards it.
+ * they wait for every single statement, also of this member, to which the session may have returned. The monitor of the
+ * {@link LockManager} guards it.
  */
 final class SingleStatementWaits {
     /** Suffices for a revocation. A holder that outlasts it is a long statement of a healthy member. */
@@ -24,12 +25,11 @@ final class SingleStatementWaits {
         this.table = table;
     }
 
-    /** Returns null if only {@code localMemberId} has single statements with locks. */
+    /** Returns null if no single statement has locks. */
     @Nullable
-    CompletableFuture<@Nullable Void> addWait(LockOwner owner, int localMemberId, long nowNanos) {
+    CompletableFuture<@Nullable Void> addWait(LockOwner owner, long nowNanos) {
         List<Long> transactionIds = table.readTable(current -> current.getHolders().stream()
-                .filter(holder ->
-                        holder.memberId != localMemberId && holder.identity.equals(OwnerIdentity.SINGLE_STATEMENT))
+                .filter(holder -> holder.identity.isSingleStatement())
                 .map(holder -> holder.transactionId)
                 .toList());
         if (transactionIds.isEmpty()) {

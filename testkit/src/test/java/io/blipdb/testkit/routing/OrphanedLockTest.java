@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The locks that a routed session leaves on its previous node. All times are virtual. */
 @Timeout(300)
@@ -52,6 +54,30 @@ class OrphanedLockTest {
         resume.run();
 
         assertThat(router.awaitResponse(read).values()).as("the free rows").containsExactly("1");
+    }
+
+    /** The request follows the fence in the log. Its node learns of neither the fence nor the move, and releases nothing. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOCK_QUERY,
+                "SELECT id FROM shop.seat WHERE id = 1 FOR SHARE NOWAIT",
+                "UPDATE shop.seat JOIN (" + LOCK_QUERY + ") AS free USING (id) SET seat.id = 1"
+            })
+    void lateLockRequestOfAMovedAutocommitStatementTakesNoLock(String statement) {
+        SimulatedClient client = router.openClient();
+        SimulatedNode node = router.findNode(client);
+        long requestCount = countLockRequests(node);
+        CompletableFuture<Response> response = ScriptedRouter.sendCommand(client, COM_QUERY, statement);
+        Runnable resume = pauseBeforeLockBroadcast(node, requestCount);
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(node.getId()).requests());
+        assertThat(router.awaitResponse(response).errorNumber()).isZero();
+
+        var _ = ProcessFaults.stallDevice(node.getStoreDevice());
+        resume.run();
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+
+        assertThat(router.executeRequest(client, LOCK_QUERY)).as("the free rows").containsExactly("1");
     }
 
     @Test
@@ -109,6 +135,16 @@ class OrphanedLockTest {
         assertThat(router.executeRequest(router.openClient(), "SELECT IS_FREE_LOCK('job')"))
                 .as("IS_FREE_LOCK")
                 .containsExactly("1");
+    }
+
+    /** The steps are shorter than the delay between a lock request and its broadcast. */
+    private Runnable pauseBeforeLockBroadcast(SimulatedNode node, long initialRequestCount) {
+        for (int stepCount = 0; countLockRequests(node) == initialRequestCount; stepCount++) {
+            assertThat(stepCount).as("the steps until the lock request").isLessThan(100_000);
+            scheduler.runFor(Duration.ofNanos(1000));
+            cluster.getProcess(node.getId()).waitForWorkers();
+        }
+        return ProcessFaults.pauseNode(node);
     }
 
     private static long countLockRequests(SimulatedNode node) {

@@ -341,6 +341,9 @@ public final class SessionTransaction {
     /** Like {@link #beginStatement}. SKIP LOCKED and NOWAIT must not meet the locks of the statement's earlier attempt. */
     public CompletableFuture<?> beginLockingRead(boolean isQuery) {
         Transaction prepared = prepareTransaction(isQuery);
+        if (isAutocommitted()) {
+            setLockStream(prepared);
+        }
         CompletableFuture<?> wait = adoptsLocks && isAutocommitted() ? prepared.awaitSingleStatements() : null;
         return wait == null ? beginStatement(isQuery) : wait.thenCompose(_ -> prepared.beginStatement());
     }
@@ -373,9 +376,9 @@ public final class SessionTransaction {
             if (retry == null && moveCount != NEVER_MOVES && !isAutocommitted()) {
                 transaction.setLockOwner(lockOwnerId, moveCount);
                 transaction.setCopy(isCopy);
-                if (transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
-                    transaction.setLockStream(channelId, streamId);
-                }
+            }
+            if (retry == null && !(isQuery && isAutocommitted())) {
+                setLockStream(transaction);
             }
             retry = null;
             if (isQuery && isAutocommitted()) {
@@ -386,6 +389,13 @@ public final class SessionTransaction {
         }
         transaction.setLockWaitTimeout(variables.getStatementSettings().lockWaitTimeout());
         return transaction;
+    }
+
+    /** It allocates a transaction id, which a plain autocommit query does not need. */
+    private void setLockStream(Transaction target) {
+        if (moveCount != NEVER_MOVES && transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
+            target.setLockStream(channelId, streamId);
+        }
     }
 
     public void confirmSnapshot() {
