@@ -1,4 +1,4 @@
-# The locks of a routed transaction outlast its end by 10 s (open)
+# The locks of a routed transaction outlast its end by 10 s
 
 **Found by** an independent test of the core.
 
@@ -8,6 +8,11 @@ The row locks of a transaction that cannot move likewise stay for up to 10 s aft
 **Cause.** In the cut, the node applies the fence before it receives `CLOSE`, and `ChannelEndpoint.abandonFencedStreams` keeps the locks for a takeover. `RoutedSession.onClientClosed` releases them only if the session has no stream.
 After the crash, `SessionStatus.withAbortedTransaction` has the next lock owner id, so nobody takes the locks over.
 
-**Open.** No fix was tried. In both cases another node could take the locks over and release them.
+**Fix.** The router keeps a closed stream until a heartbeat acknowledges its `CLOSE`, and no fence covers it meanwhile. If the channel fails first, the router fences the stream, and resumes and closes the session on another node.
+That node also releases the locks of a response that was lost.
+The end of an aborted transaction, by its error 1213, `ROLLBACK` or a disconnect, takes over the locks of the previous id and releases them. They stay until then, since the client may be acting on them.
+A transaction that began `WITH CONSISTENT SNAPSHOT` had no lock owner id, and now has one.
 
-**Test.** `OrphanedLockTest.disconnectDuringACutReleasesRowLocks` and `rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction`, expected to fail.
+**Tests.** `OrphanedLockTest.disconnectDuringACutReleasesRowLocks`, `disconnectReleasesTheRowLockOfALostResponse`, `abortedTransactionKeepsItsLocksUntilItsError` and `rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction`.
+
+**Cost.** A disconnect on a failing channel costs a fence and a replay. The locks of a routed `WITH CONSISTENT SNAPSHOT` transaction outlast its node's restart like those of other routed transactions.

@@ -3,6 +3,7 @@
 **Found by** an independent test of the router.
 
 **Symptom.** The crash of a node closes its routed sessions that have temporary tables or `LOCK TABLES`, or that wait in `GET_LOCK`. A read-only transaction gets 1213 if what it read has changed.
+A graceful stop closes the sessions with temporary tables or `LOCK TABLES` too, as an independent test of the router's fixes found.
 
 **Fixed in part.** A session whose only obstacle is its transaction [now continues](bug-transaction-pinned-after-get-lock.md) with 1213.
 

@@ -22,6 +22,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,9 @@ final class ChannelEndpoint implements FrameListener {
     private final IntObjectHashMap<StreamTransport> streams = new IntObjectHashMap<>();
     private final ChannelAcknowledgements acknowledgements = new ChannelAcknowledgements();
     private final Future<?> ticks;
+
+    /** Their transactions were aborted in the current silence. They keep their named locks until the router can move them. */
+    private final List<StreamTransport> abortedStreams = new ArrayList<>();
 
     /** Present once the channel is open. */
     private @Nullable SettingsSigner signer;
@@ -157,6 +161,10 @@ final class ChannelEndpoint implements FrameListener {
     public void onFrame(FrameType type, int streamId, ByteBuf body) {
         checkArgument(signer != null, "a router sent %s before its channel was open", type);
         silenceMillis = 0;
+        if (!abortedStreams.isEmpty()) {
+            abortedStreams.forEach(StreamTransport::abandon);
+            abortedStreams.clear();
+        }
         inputCount += type == FrameType.INPUT ? 1 : 0;
         switch (type) {
             case PING -> answerPing(Ping.readFrom(body));
@@ -261,7 +269,11 @@ final class ChannelEndpoint implements FrameListener {
             abandonFencedStreams(requireNonNull(fence));
             if (isSilenceExpired()) {
                 Set<Long> blockingLockIds = loop.getResources().engine().listBlockingLockIds();
-                listStreams().forEach(stream -> stream.releaseLocks(blockingLockIds));
+                for (StreamTransport stream : listStreams()) {
+                    if (stream.tryReleaseLocks(blockingLockIds)) {
+                        abortedStreams.add(stream);
+                    }
+                }
                 listStreams().forEach(StreamTransport::expireDepartureChecks);
             }
             activity = new RouterActivity(

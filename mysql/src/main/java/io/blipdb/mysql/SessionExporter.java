@@ -98,8 +98,11 @@ final class SessionExporter {
         if (additions == null) {
             return new Progress(flags, changes, status, Fields.NO_BYTES);
         }
-        flags |= migration.hasOnlyRead() ? Progress.HAS_ONLY_READ : 0;
-        flags |= migration.supportsVersion4Moves() ? Progress.CAN_PROBE_WRITES : 0;
+        if (migration.hasOnlyRead()) {
+            flags |= Progress.HAS_ONLY_READ | (migration.holdsNamedLocks() ? Progress.HOLDS_NAMED_LOCKS : 0);
+        } else if (migration.supportsVersion4Moves()) {
+            flags |= Progress.CAN_PROBE_WRITES;
+        }
         // COM_SET_OPTION executes no statement, but changes how the later ones are parsed.
         return additions.bytes().length == 0 && !hasNewSettings
                 ? new Progress(flags, changes, status, Fields.NO_BYTES)

@@ -172,22 +172,28 @@ final class StreamTransport implements Transport {
         }
     }
 
-    /** The session continues elsewhere, or its router is gone. */
+    /** The session continues elsewhere, or its router is gone. One that the router has closed still releases its locks. */
     void onAbandoned() {
-        isMoving = true;
-        endStream();
+        if (!isCloseDeferred) {
+            isMoving = true;
+            endStream();
+        }
     }
 
-    /** Gives up an idle transaction that is among {@code blockingLockIds}, because its router is gone. */
-    void releaseLocks(Set<Long> blockingLockIds) {
+    /**
+     * Gives up an idle transaction that is among {@code blockingLockIds}, because its router is silent. After true, the
+     * caller must {@link #abandon} the stream before it passes on another frame.
+     */
+    boolean tryReleaseLocks(Set<Long> blockingLockIds) {
         Transaction transaction = session.getState().getTransaction().findTransaction();
         if (connection.isIdle()
                 && exporter.isMovable()
                 && transaction != null
                 && blockingLockIds.contains(transaction.getLockId())) {
             session.getMigration().abortTransaction();
-            abandon();
+            return true;
         }
+        return false;
     }
 
     void closeIfDrained() {
@@ -417,7 +423,10 @@ final class StreamTransport implements Transport {
                     && requireNonNull(resumer).hasOriginalLostRowLocks();
             output.sendFrame(
                     FrameType.PROBED, body -> body.writeBoolean(isPromotable).writeBoolean(hasLostLocks));
-        } else if (result == SessionResumer.Result.REFUSED || isCloseDeferred) {
+        } else if (result == SessionResumer.Result.REFUSED) {
+            close();
+        } else if (isCloseDeferred) {
+            session.getState().getTransaction().releaseEarlierAttempt();
             close();
         } else if (!isEnded) {
             resumer = null;

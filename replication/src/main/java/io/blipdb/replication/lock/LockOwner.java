@@ -84,7 +84,7 @@ public final class LockOwner {
     public void setSingleStatement(boolean isSingleStatement) {
         if (!hasSentCommand && !identity.isMovable()) {
             OwnerIdentity chosen = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
- identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
+            identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
         }
     }
 

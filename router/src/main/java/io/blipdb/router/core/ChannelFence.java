@@ -40,6 +40,10 @@ final class ChannelFence {
         awaitedByStreamId.put(stream.id(), new AwaitedStream(stream, requiredNumber, isRemoved));
     }
 
+    boolean hasAwaitedStreams() {
+        return !awaitedByStreamId.isEmpty();
+    }
+
     void requireFence() {
         requiredNumber = sentNumber + 1;
     }

@@ -16,6 +16,7 @@ final class ChannelHealth {
 
     private final Queue<Long> pendingPingNanos = new ArrayDeque<>();
     private Heartbeat heartbeat = new Heartbeat(true, false, 0, 0, 0);
+    private long heartbeatCount;
     private long barrierWaitNanos;
     private double latencyNanos;
     private boolean isPrimary;
@@ -32,6 +33,10 @@ final class ChannelHealth {
         return pendingPingNanos.size();
     }
 
+    long getHeartbeatCount() {
+        return heartbeatCount;
+    }
+
     void recordHeartbeat(Heartbeat newHeartbeat, long nowNanos) {
         Long pingNanos = pendingPingNanos.poll();
         if (pingNanos == null) {
@@ -40,6 +45,7 @@ final class ChannelHealth {
         // When a stall of the whole cluster ends, nodes may report that one heartbeat apart.
         barrierWaitNanos = Math.min(heartbeat.pendingBarrierNanos(), newHeartbeat.pendingBarrierNanos());
         heartbeat = newHeartbeat;
+        heartbeatCount++;
         pingCountBeforeReconnection = Math.max(0, pingCountBeforeReconnection - 1);
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());

@@ -13,7 +13,10 @@ import io.blipdb.router.protocol.NodeAddress;
 import io.blipdb.router.protocol.Ping;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /** One connection to a node and its streams, from dialing until the cluster has confirmed its last fence. */
 final class NodeChannel implements FrameListener {
@@ -26,12 +29,16 @@ final class NodeChannel implements FrameListener {
         CLOSED
     }
 
+    /** The node has received the CLOSE of {@code stream} once it has sent more than {@code pingCount} heartbeats. */
+    private record PendingClose(Stream stream, long pingCount) {}
+
     private final RouterCore router;
     private final NodeAddress node;
     private final long dialNanos;
     private final ChannelHealth health = new ChannelHealth();
     private final ChannelFence fence;
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
+    private final Queue<PendingClose> pendingCloses = new ArrayDeque<>();
     private final FrameSink sink;
     private State state = State.DIALING;
 
@@ -166,6 +173,23 @@ final class NodeChannel implements FrameListener {
         }
     }
 
+    /** Sends CLOSE. If the channel fails before the node acknowledges that, the session is told once it is fenced. */
+    void closeStream(Stream stream) {
+        stream.sendFrame(FrameType.CLOSE);
+        streams.remove(stream.id());
+        pendingCloses.add(new PendingClose(stream, health.getHeartbeatCount() + health.getPendingPingCount()));
+    }
+
+    void fencePendingCloses() {
+        pendingCloses.forEach(pending -> fence.awaitOutcome(pending.stream(), true));
+        pendingCloses.clear();
+    }
+
+    /** Returns whether a stream awaits the acknowledgement of its CLOSE, or its fence. */
+    boolean hasUnconfirmedStreams() {
+        return !pendingCloses.isEmpty() || fence.hasAwaitedStreams();
+    }
+
     /** Tells the session of {@code stream} its latest commit, without fencing it. */
     void queryOutcome(Stream stream) {
         fence.awaitOutcome(stream, false);
@@ -176,8 +200,11 @@ final class NodeChannel implements FrameListener {
     }
 
     FenceRequest createFence() {
+        List<Integer> openStreamIds = new ArrayList<>(streams.keySet());
+        // A node that applied the fence before it received CLOSE would keep the stream's locks for a takeover.
+        pendingCloses.forEach(pending -> openStreamIds.add(pending.stream().id()));
         return fence.createRequest(
-                id, isOpen() ? lastStreamId : Integer.MAX_VALUE, List.copyOf(streams.keySet()), router.getNowNanos());
+                id, isOpen() ? lastStreamId : Integer.MAX_VALUE, openStreamIds, router.getNowNanos());
     }
 
     void onFenceReply(FenceReply reply) {
@@ -221,7 +248,10 @@ final class NodeChannel implements FrameListener {
                 state = State.OPEN;
                 sendPing();
             }
-            case PONG -> health.recordHeartbeat(Heartbeat.readFrom(body), router.readClock());
+            case PONG -> {
+                health.recordHeartbeat(Heartbeat.readFrom(body), router.readClock());
+                pendingCloses.removeIf(pending -> pending.pingCount() < health.getHeartbeatCount());
+            }
             case FENCED -> router.onFenceReply(FenceReply.readFrom(body));
             case MEMBERS -> router.onMembers(Fields.readList(body, NodeAddress::readFrom));
             default -> throw new IllegalArgumentException("a node sent " + type + " without a stream");
@@ -252,5 +282,6 @@ final class NodeChannel implements FrameListener {
                 stream.session().onStreamLost(stream);
             }
         }
+        fencePendingCloses();
     }
 }

@@ -78,7 +78,7 @@ public final class RoutedSession {
 
     private boolean hasProbed;
 
-    /** Whether the client has disconnected between two streams, of which the first keeps its locks for a takeover. */
+    /** Whether the client has disconnected, and a stream that is fenced before its CLOSE keeps locks for a takeover. */
     private boolean needsLockRelease;
 
     RoutedSession(RouterCore router, ClientLink client) {
@@ -104,7 +104,13 @@ public final class RoutedSession {
     }
 
     public void onClientClosed() {
-        needsLockRelease |= phase != Phase.CLOSED && stream == null && login == null;
+        if (phase == Phase.CLOSED) {
+            return;
+        }
+        needsLockRelease = login == null && (stream == null || canResume());
+        if (stream != null) {
+            closeStream(stream);
+        }
         close();
         releaseAbandonedLocks();
     }
@@ -478,7 +484,7 @@ public final class RoutedSession {
     private boolean canWaitFor(NodeChannel channel) {
         // Until its first response, this node may not have taken over the locks, which expire on the previous one.
         boolean mustLeave = channel.isBlipExceeded() || (responseCount == 0 && channel.isTakeoverOverdue());
-        return image.canProbe() && (image.hasOnlyRead() || !mustLeave);
+        return image.canProbe() && (image.canWaitWithoutTimeout() || !mustLeave);
     }
 
     /** Returns whether another node can continue the session once its transaction on this stream is lost anyway. */
@@ -553,11 +559,17 @@ public final class RoutedSession {
     private void releaseAbandonedLocks() {
         NodeChannel channel = needsLockRelease && !isAwaitingFence ? router.chooseChannel(false) : null;
         if (channel != null) {
-            needsLockRelease = false;
             Stream opened = channel.openStream(this);
             opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
-            detachStream(opened, FrameType.CLOSE, false);
+            closeStream(opened);
         }
+    }
+
+    /** {@link #onFenced} follows unless the node acknowledges the CLOSE. */
+    private void closeStream(Stream current) {
+        stream = null;
+        isAwaitingFence = true;
+        current.channel().closeStream(current);
     }
 
     private void chargeMemory() {

@@ -89,6 +89,15 @@ public final class RouterCore {
         }
     }
 
+    /** Closes all sessions, and returns whether the nodes know that of every session. The owner repeats it until then. */
+    public boolean tryCloseSessions() {
+        List.copyOf(waitingSessions).forEach(RoutedSession::onClientClosed);
+        for (NodeChannel channel : pool.getChannels()) {
+            channel.listStreams().forEach(stream -> stream.session().onClientClosed());
+        }
+        return pool.getChannels().stream().noneMatch(NodeChannel::hasUnconfirmedStreams);
+    }
+
     public RouterStatus getStatus() {
         Map<RouterCounter, Long> counts = new EnumMap<>(RouterCounter.class);
         for (RouterCounter counter : RouterCounter.values()) {
@@ -189,6 +198,9 @@ public final class RouterCore {
     private static void evacuateChannel(NodeChannel channel) {
         if (channel.isHealthy()) {
             return;
+        }
+        if (channel.isFailing()) {
+            channel.fencePendingCloses();
         }
         for (Stream stream : channel.listStreams()) {
             if (channel.isFailing()) {

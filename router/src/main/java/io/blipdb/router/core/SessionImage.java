@@ -73,6 +73,11 @@ final class SessionImage {
         return hasRecord() && (flags & Progress.HAS_ONLY_READ) != 0;
     }
 
+    /** Returns whether the session has no lock that would expire while it waits for its node. */
+    boolean canWaitWithoutTimeout() {
+        return hasOnlyRead() && (flags & Progress.HOLDS_NAMED_LOCKS) == 0;
+    }
+
     /** Returns whether another node can test the replay without an effect on the open transaction. */
     boolean canProbe() {
         return hasOnlyRead() || (hasRecord() && (flags & Progress.CAN_PROBE_WRITES) != 0);

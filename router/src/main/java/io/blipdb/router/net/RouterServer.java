@@ -2,7 +2,9 @@ package io.blipdb.router.net;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.router.core.RouterCore;
 import io.blipdb.router.core.RouterStatus;
 import io.netty.channel.Channel;
@@ -13,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,9 @@ public final class RouterServer implements AutoCloseable {
     private static final int MIN_CHANNELS_PER_NODE = 2;
 
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    /** How long a stop waits for the nodes to acknowledge the end of its sessions. */
+    private static final Duration SESSION_CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final RouterOptions options;
     private final EventLoopGroup eventLoops;
@@ -54,7 +61,7 @@ public final class RouterServer implements AutoCloseable {
         try {
             listener = SqlSockets.startListener(eventLoops, options.address(), this::acceptClient);
         } catch (IOException failure) {
-            close();
+            stopThreads();
             throw failure;
         }
     }
@@ -70,17 +77,35 @@ public final class RouterServer implements AutoCloseable {
 
     /** Returns the status of each thread. It blocks until they have answered. */
     public List<RouterStatus> collectStatus() {
+        return callCores(RouterCore::getStatus);
+    }
+
+    /** Closes all connections, which rolls back their open transactions and releases their locks. */
+    @Override
+    public void close() {
+        if (eventLoops.isShuttingDown()) {
+            return;
+        }
+        listener.close().awaitUninterruptibly();
+        // A node takes the end of a channel with open streams for a move, and keeps their locks.
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (callCores(RouterCore::tryCloseSessions).contains(false)
+                && stopwatch.elapsed().compareTo(SESSION_CLOSE_TIMEOUT) < 0) {
+            Uninterruptibles.sleepUninterruptibly(RouterCore.TICK_INTERVAL);
+        }
+        stopThreads();
+    }
+
+    private <T> List<T> callCores(Function<RouterCore, T> function) {
         return coreByEventLoop.entrySet().stream()
                 .map(entry -> entry.getKey()
-                        .submit(entry.getValue()::getStatus)
+                        .submit(() -> function.apply(entry.getValue()))
                         .syncUninterruptibly()
                         .getNow())
                 .toList();
     }
 
-    /** Closes all connections, which rolls back their open transactions. */
-    @Override
-    public void close() {
+    private void stopThreads() {
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly();

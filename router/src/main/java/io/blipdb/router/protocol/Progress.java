@@ -38,6 +38,9 @@ public record Progress(int flags, List<StateEntry> changes, byte[] status, byte[
     /** A probe leaves the locks of the open transaction alone, on every node. Release 0.2.0 ignores this flag. */
     public static final int CAN_PROBE_WRITES = 1 << 7;
 
+    /** The meaning of that bit beside {@link #HAS_ONLY_READ}, which permits a probe anyway. */
+    public static final int HOLDS_NAMED_LOCKS = CAN_PROBE_WRITES;
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }

@@ -368,8 +368,10 @@ public final class SessionMigration {
     void rollBackTransaction() {
         if (isMoving) {
             keepRowLocks();
+            session.getState().getTransaction().rollbackForMove();
+        } else {
+            session.getState().getTransaction().rollback();
         }
-        session.getState().getTransaction().rollback();
     }
 
     private boolean tryReplaceEarlierSession(Consumer<SqlException> errorHandler) {

@@ -139,6 +139,33 @@ class RouterProcessFaultTest {
         }
     }
 
+    /** Without the release, the locks would stay for the eviction timeout. */
+    @Test
+    void stopOfTheRouterReleasesRowLocks() throws Exception {
+        try (LocalCluster cluster = LocalCluster.create(
+                        directory,
+                        LocalCluster.createLoopbackMembers(1),
+                        Operator.ROOT_PASSWORD,
+                        Map.of("eviction_timeout", "\"600s\"", "warm_up_timeout", "\"0s\""));
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.start();
+            routers.start();
+            executeScript(openConnection(routers.listClientEndpoints().getFirst()), """
+                    CREATE DATABASE shop;
+                    CREATE TABLE shop.seat (id INT PRIMARY KEY);
+                    INSERT INTO shop.seat VALUES (1);
+                    BEGIN;
+                    SELECT id FROM shop.seat FOR UPDATE""");
+
+            routers.getRouters().getFirst().stop();
+
+            Connection direct =
+                    openConnection(cluster.getNode("node1").getMember().getSqlAddress());
+            assertThat(executeSql(direct, "SELECT id FROM shop.seat FOR UPDATE"))
+                    .containsExactly("1");
+        }
+    }
+
     @Test
     void gracefulStopWaitsForAnUpload() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1);

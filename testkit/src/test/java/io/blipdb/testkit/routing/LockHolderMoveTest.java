@@ -216,7 +216,7 @@ class LockHolderMoveTest {
     void namedLockOfARemovedMemberAwaitsItsTakeover() {
         beginTransaction("DO GET_LOCK('job', 0)", PLAIN_QUERY);
         router.executeRequest(other, INSERT_STATEMENT);
-        // The router never learns that the node has dropped the session, so no takeover follows.
+        // The router never learns that the node has dropped the session.
         var _ = ProcessFaults.stallDevice(cluster.getRoute(nodeId).responses());
         List<Member> remainingMembers = cluster.getNodes().findConfiguredMembers().stream()
                 .filter(member -> member.id() != nodeId)
@@ -229,8 +229,12 @@ class LockHolderMoveTest {
                 () -> "node " + nodeId + " has left the view");
 
         assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("0");
+        // After the silence timeout, a running router would resume the session and take the lock over.
+        var _ = router.pause();
+        var otherRouter = new ScriptedRouter("other", cluster);
         cluster.runFor(Duration.ofSeconds(11));
-        assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 0)")).containsExactly("1");
+        assertThat(otherRouter.executeRequest(otherRouter.openClient(), "SELECT GET_LOCK('job', 0)"))
+                .containsExactly("1");
     }
 
     /** A previous node that is running keeps the named locks for only 10 s. */
@@ -248,7 +252,6 @@ class LockHolderMoveTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "delayed_takeover_loses_named_lock", message = "IS_FREE_LOCK.*\"1\"")
     void readerKeepsItsNamedLockIfTheTargetOfItsMoveIsSilent() {
         router.executeRequest(holder, "DO GET_LOCK('job', 0)");
         beginTransaction(PLAIN_QUERY);
@@ -263,10 +266,9 @@ class LockHolderMoveTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "delayed_takeover_loses_named_lock", message = "IS_FREE_LOCK.*\"1\"")
     void namedLockOutlastsTheLossOfRowLocksDuringAPauseOfTheRouter() throws InterruptedException {
         beginTransaction("DO GET_LOCK('job', 0)", LOCK_QUERY);
-        var _ = router.pause();
+        Runnable resume = router.pause();
         var otherRouter = new ScriptedRouter("other", cluster);
         SimulatedClient waiter = otherRouter.openClient();
         otherRouter.executeRequest(waiter, "USE shop; " + LOCK_QUERY);
@@ -278,6 +280,10 @@ class LockHolderMoveTest {
                     .containsExactly("0");
             Thread.sleep(1000);
         }
+
+        resume.run();
+        assertThat(router.tryRequest(holder, "COMMIT").errorNumber()).isEqualTo(1213);
+        assertThat(router.executeRequest(holder, "SELECT RELEASE_LOCK('job')")).containsExactly("1");
     }
 
     /** After a cut of 7 s, a second one that drops the retransmission at 13 s delays the next until about 26 s. */

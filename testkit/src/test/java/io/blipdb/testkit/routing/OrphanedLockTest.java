@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The locks that a routed session leaves on its previous node. All times are virtual. */
@@ -77,17 +78,20 @@ class OrphanedLockTest {
         resume.run();
         cluster.runFor(ScriptedRouter.BLIP_DURATION);
 
-        assertThat(router.executeRequest(client, LOCK_QUERY)).as("the free rows").containsExactly("1");
+        assertThat(router.executeRequest(client, LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
     }
 
-    @Test
-    @ExpectedFailure(issue = "ended_routed_transaction_keeps_locks", message = "the free rows.*\\[\\]")
-    void disconnectDuringACutReleasesRowLocks() {
+    /** Without a delay, the client disconnects before the router has noticed the cut. */
+    @ParameterizedTest
+    @CsvSource({"BEGIN, 500", "BEGIN, 0", "START TRANSACTION WITH CONSISTENT SNAPSHOT, 500"})
+    void disconnectDuringACutReleasesRowLocks(String begin, int delayMillis) {
         SimulatedClient holder = router.openClient();
-        router.executeRequest(holder, "BEGIN; " + LOCK_QUERY);
+        router.executeRequest(holder, begin + "; " + LOCK_QUERY);
         Runnable resume = ProcessFaults.stallDevice(
                 cluster.getRoute(router.findNode(holder).getId()).requests());
-        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        cluster.runFor(Duration.ofMillis(delayMillis));
         holder.disconnect();
         cluster.runFor(ScriptedRouter.BLIP_DURATION);
         resume.run();
@@ -99,7 +103,42 @@ class OrphanedLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "ended_routed_transaction_keeps_locks", message = "the free rows.*\\[\\]")
+    void disconnectReleasesTheRowLockOfALostResponse() {
+        SimulatedClient holder = router.openClient();
+        SimulatedNode node = router.findNode(holder);
+        router.executeRequest(holder, "BEGIN");
+        long requestCount = countLockRequests(node);
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(node.getId()).responses());
+        var _ = ScriptedRouter.sendCommand(holder, COM_QUERY, LOCK_QUERY);
+        cluster.waitUntil(() -> countLockRequests(node) > requestCount, () -> "the node requests the lock");
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(node.getId()).requests());
+        holder.disconnect();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
+    /** The client may act on its lock until it is told of the abort, however often its session moves. */
+    @Test
+    void abortedTransactionKeepsItsLocksUntilItsError() {
+        SimulatedClient holder = router.openClient();
+        router.executeRequest(holder, "START TRANSACTION WITH CONSISTENT SNAPSHOT; " + LOCK_QUERY);
+        router.findNode(holder).kill();
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        Runnable resume = ProcessFaults.stallDevice(
+                cluster.getRoute(router.findNode(holder).getId()).responses());
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        resume.run();
+        SimulatedClient other = router.openClient();
+        assertThat(router.executeRequest(other, LOCK_QUERY)).isEmpty();
+
+        assertThat(router.tryRequest(holder, "COMMIT").errorNumber()).isEqualTo(1213);
+        assertThat(router.executeRequest(other, LOCK_QUERY)).as("the free rows").containsExactly("1");
+    }
+
+    @Test
     void rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction() {
         SimulatedClient holder = router.openClient();
         router.executeRequest(holder, "START TRANSACTION WITH CONSISTENT SNAPSHOT; " + LOCK_QUERY);
@@ -112,12 +151,26 @@ class OrphanedLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "closed_routed_session_keeps_locks", message = "the free rows.*\\[\\]")
     void stopOfTheRouterReleasesRowLocks() {
         var stoppedRouter = new ScriptedRouter("stopped", cluster);
         stoppedRouter.executeRequest(stoppedRouter.openClient(), "BEGIN; " + LOCK_QUERY);
         stoppedRouter.stop();
         cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
+    @Test
+    void stopOfTheRouterDuringACutReleasesRowLocks() {
+        var stoppedRouter = new ScriptedRouter("stopped", cluster);
+        SimulatedClient holder = stoppedRouter.openClient();
+        stoppedRouter.executeRequest(holder, "BEGIN; " + LOCK_QUERY);
+        var _ = ProcessFaults.stallDevice(
+                cluster.getRoute(stoppedRouter.findNode(holder).getId()).requests());
+        stoppedRouter.stop();
+        cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
                 .as("the free rows")

@@ -52,6 +52,21 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE TEMPORARY TABLE shop.cart (id INT)", "LOCK TABLES shop.seat READ"})
+    @ExpectedFailure(issue = "pinned_session_is_closed", message = "after the shutdown.*but was: -1")
+    void sessionOutlivesTheShutdownOfItsNode(String request) {
+        SimulatedClient client = router.openClient();
+        router.executeRequest(client, request);
+        SqlProcess process = cluster.getProcess(findNodeId(client));
+        process.startDraining();
+        cluster.waitUntil(() -> process.getConnectionCount() == 0, () -> "the node has drained");
+
+        assertThat(router.tryRequest(client, "SELECT price FROM shop.seat").errorNumber())
+                .as("the error after the shutdown")
+                .isZero();
+    }
+
     @Test
     @ExpectedFailure(issue = "pinned_session_is_closed", message = "the error of the waiter.*but was: -1")
     void waiterForANamedLockOutlivesTheCrashOfItsNode() {

@@ -98,8 +98,9 @@ final class ScriptedRouter {
         return router.pause();
     }
 
-    /** Ends the router and closes its sockets, as SIGTERM does. */
+    /** Closes the sessions, and then ends the router and closes its sockets, as SIGTERM does. */
     void stop() {
+        cluster.waitUntil(router.getCore()::tryCloseSessions, () -> "the nodes know that the sessions are closed");
         router.kill(true);
     }
 

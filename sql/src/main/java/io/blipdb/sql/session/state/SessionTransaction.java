@@ -302,6 +302,7 @@ public final class SessionTransaction {
         if (transaction != null) {
             // WITH CONSISTENT SNAPSHOT has taken the snapshot, which no statement may move.
             transaction.pinSnapshot();
+            setLockIdentity(transaction);
         }
     }
 
@@ -342,7 +343,7 @@ public final class SessionTransaction {
     public CompletableFuture<?> beginLockingRead(boolean isQuery) {
         Transaction prepared = prepareTransaction(isQuery);
         if (isAutocommitted()) {
-            setLockStream(prepared);
+            setLockIdentity(prepared);
         }
         CompletableFuture<?> wait = adoptsLocks && isAutocommitted() ? prepared.awaitSingleStatements() : null;
         return wait == null ? beginStatement(isQuery) : wait.thenCompose(_ -> prepared.beginStatement());
@@ -373,12 +374,8 @@ public final class SessionTransaction {
             characteristics = getCharacteristics();
             hasInheritedLocks = retry != null;
             transaction = retry == null ? transactionManager.begin(characteristics.isolationLevel(), eventLoop) : retry;
-            if (retry == null && moveCount != NEVER_MOVES && !isAutocommitted()) {
-                transaction.setLockOwner(lockOwnerId, moveCount);
-                transaction.setCopy(isCopy);
-            }
             if (retry == null && !(isQuery && isAutocommitted())) {
-                setLockStream(transaction);
+                setLockIdentity(transaction);
             }
             retry = null;
             if (isQuery && isAutocommitted()) {
@@ -392,8 +389,15 @@ public final class SessionTransaction {
     }
 
     /** It allocates a transaction id, which a plain autocommit query does not need. */
-    private void setLockStream(Transaction target) {
-        if (moveCount != NEVER_MOVES && transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
+    private void setLockIdentity(Transaction target) {
+        if (moveCount == NEVER_MOVES) {
+            return;
+        }
+        if (!isAutocommitted()) {
+            target.setLockOwner(lockOwnerId, moveCount);
+            target.setCopy(isCopy);
+        }
+        if (transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
             target.setLockStream(channelId, streamId);
         }
     }
@@ -515,7 +519,32 @@ public final class SessionTransaction {
                 .forEach(Transaction::prepareMove);
     }
 
+    /** An aborted transaction also releases the locks that it has left on a failed node, under its previous id. */
     public void rollback() {
+        if (isAborted) {
+            releaseEarlierAttempt(lockOwnerId - 1);
+        }
+        rollbackForMove();
+    }
+
+    /** Releases the locks that the transaction has got on an earlier node for a response that was lost. */
+    public void releaseEarlierAttempt() {
+        releaseEarlierAttempt(lockOwnerId);
+    }
+
+    private void releaseEarlierAttempt(long ownerId) {
+        if (moveCount <= 0 || isCopy || !transactionManager.hasEarlierLockHolder(ownerId, moveCount)) {
+            return;
+        }
+        Transaction successor = transactionManager.begin(IsolationLevel.READ_COMMITTED, eventLoop);
+        successor.setLockOwner(ownerId, moveCount);
+        CompletableFuture<?> takeover = requireNonNullElse(successor.adoptLocks(), COMPLETED);
+        recordRelease(
+                takeover.handleAsync((_, _) -> successor.rollback(), eventLoop).thenCompose(release -> release));
+    }
+
+    /** Like {@link #rollback}, but leaves the locks on other nodes to the session's next node. */
+    public void rollbackForMove() {
         releaseKeptLocks();
         discardSnapshot();
         clearState();
