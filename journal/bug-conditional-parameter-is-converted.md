@@ -10,15 +10,17 @@ The [exceptions](bug-text-parameter-of-conditional-is-converted.md) do not cover
 
 **Fix.** A `DeferredValue` keeps the client's value. If `IF` or `CASE` of a temporal type is read as a number, or as the other of date and time, that value is converted
 directly where it is invalid for the derived type, or a number read as a number. `CAST` to text keeps the branch's scale. `GREATEST`, `LEAST` and `LIKE` keep JSON text.
-A date without a time is read as the number YYYYMMDD, also if it was sent as 240105 or beside a DATETIME. `BETWEEN` with two numeric limits reads its operand as a number.
+A date without a time is read as the number YYYYMMDD, also if it was sent as 240105 or beside a DATETIME. `BETWEEN` and `IN` read their operand as a number if all other values are numbers.
 
 **Rejected.** Always converting the client's value: `IF(c, ?, day) + 0` with `'2024-01-07'` gave 2024, where MySQL gives 20240107.
 
 **Still open.** JSON text is normalized in a select item and in `LENGTH`. Keeping it as text would report the item as a string, which drivers do not parse as JSON.
-`COALESCE` and the operand of `IN` or `CASE` still pass through the derived type. Read as a number, `IF(c, ?, day)` with 240105101112 lacks the century that MySQL adds.
+`COALESCE`, `IFNULL` and the operand of `CASE` still pass through the derived type, and text beside a number is converted before `LENGTH` or a date function reads it.
+Of 20,304 generated cases with server-side statements, 207 are right in release 0.2.0 and wrong now, all of these kinds or text beside a `BIT` column in a select item.
+Read as a number, `IF(c, ?, day)` with 240105101112 lacks the century that MySQL adds.
 A DATETIME string beside a TIME is read as its year.
 MySQL also widens `COALESCE(column, ?)` to the parameter's derived type, so its text of a `BIT`, DECIMAL or FLOAT column differs (`columnBesideANullParameterHasTheTextOfMySql`). No fix was tried for that.
 
-**Tests.** `ParameterComparisonTest`. For the open cases, `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged` and `parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
+**Tests.** `ParameterComparisonTest` and `ConversionComparisonTest.parameterOfATemporalConditionalIsComparedWithListedNumbers`. For the open cases, `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged` and `parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
 
 **Cost.** Such a parameter is parsed once more. Speed was not measured.

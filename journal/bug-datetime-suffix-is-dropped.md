@@ -7,10 +7,9 @@
 **Cause.** `TemporalParser` treated all trailing text as a truncation.
 
 **Fix.** As in MySQL, a space after the hour or minute, or a sign after the seconds that starts no `+hh:mm`, makes the value invalid.
+So do the offset `-00:00`, and anything but a fraction after the compact form, even a space. As a `TIME`, such text is its first field: `00:20:26` for the year 2026.
 [Earlier stored expressions](bug-cast-pads-conditional-branch.md) keep their values. A query can still read those from a functional index, if the row was written outside strict mode.
 
-**Still open** for a suffix of the compact form with `T`, and for trailing spaces (`SqlKnownIssuesTest.dateTimeWithASuffixIsInvalid`). No fix was tried for those.
+**Tests.** `QueryComparisonTest.dateTimeWithAnInvalidSuffixIsNotTruncated`, `ConversionComparisonTest.textIsReadAsTheDateAndTimeOfMySql` and `GeneratedTextTest.onlyAnEarlierColumnKeepsAChangedConversion`.
 
-**Tests.** `QueryComparisonTest.dateTimeWithAnInvalidSuffixIsNotTruncated` and `GeneratedTextTest.onlyAnEarlierColumnKeepsAChangedConversion`.
-
-Cost: such text as a `TIME` is NULL, where MySQL reads its year as `00:20:26`.
+**Cost.** Text that release 0.2.0 accepted, such as `'20260102 '`, is now refused, also as the expression of an earlier default.

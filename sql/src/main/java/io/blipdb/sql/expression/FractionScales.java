@@ -3,7 +3,9 @@ package io.blipdb.sql.expression;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.convert.TemporalParser;
+import io.blipdb.sql.type.convert.Version3Rules;
 import java.time.Duration;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 
 /** The number of fractional second digits that an expression has as a date or time. */
@@ -23,9 +25,23 @@ public final class FractionScales {
 
     /** Like {@link #getScale} for an argument that must have a date. */
     public static int getDateScale(Expression operand) {
-        return ConstantFolding.foldIfConstant(operand) instanceof Constant(String text, SqlType _)
-                        && TemporalParser.parseDateTime(text) == null
-                ? SqlType.MAX_TEMPORAL_SCALE
-                : getScale(operand);
+        return getDateScale(operand, SqlType.MAX_TEMPORAL_SCALE);
+    }
+
+    /** Like {@link #getDateScale(Expression)}, but a constant string that is no date has the scale of a time. */
+    public static int getDateOrTimeScale(Expression operand) {
+        return getDateScale(operand, getScale(operand));
+    }
+
+    private static int getDateScale(Expression operand, int fallback) {
+        int timeScale = getScale(operand);
+        if (!(ConstantFolding.foldIfConstant(operand) instanceof Constant(String text, SqlType _))) {
+            return timeScale;
+        }
+        TemporalParser.Result<LocalDateTime> parsed = TemporalParser.parseDateTime(text);
+        if (parsed == null) {
+            return fallback;
+        }
+        return parsed.scale() > timeScale && !Version3Rules.keepsEarlierBinding() ? parsed.scale() : timeScale;
     }
 }

@@ -2,17 +2,54 @@ package io.blipdb.sql.expression;
 
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.TemporalParser;
+import io.blipdb.sql.type.convert.TextFormat;
+import java.time.LocalDateTime;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A placeholder of a prepared statement, or a literal lifted out of a cached statement. */
 public record ParameterValue(int index, SqlType type, boolean isPlaceholder) implements Expression {
+    private static final Pattern CARRYING_FRACTION = Pattern.compile("\\.9{6}[5-9]");
+
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         Object value = context.getParameter(index);
         return value instanceof DeferredValue deferred ? deferred.conversion().apply(context) : value;
+    }
+
+    public static boolean isPlaceholder(Expression operand) {
+        return operand instanceof ParameterValue parameter && parameter.isPlaceholder;
+    }
+
+    /**
+     * Returns {@code operand} for a function that takes a date or a time. MySQL reads a text placeholder as a date first,
+     * so a T can precede its time of day, unlike in other text.
+     */
+    public static Expression normalizeIsoDateTime(Expression operand) {
+        if (!isPlaceholder(operand) || operand.type().family() != TypeFamily.STRING) {
+            return operand;
+        }
+        return Derivation.of(operand.type()).apply(Operand.asValue(operand), (value, context) -> {
+            String text = (String) value;
+            if (!text.contains("T")) {
+                return text;
+            }
+            // MySQL ignores the UTC offset if the fraction rounds up to a second.
+            TemporalParser.Result<LocalDateTime> parsed =
+                    TemporalParser.parseZonedDateTime(text, context.getTimeZone());
+            if (parsed != null && CARRYING_FRACTION.matcher(text).find()) {
+                parsed = TemporalParser.parseDateTime(TemporalParser.removeOffset(text.strip()));
+            }
+            return parsed == null || parsed.isTruncated()
+                    ? text
+                    : TextFormat.formatValue(
+                            SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE), parsed.value(), context.getTimeZone());
+        });
     }
 
     /** Converts this date or time to {@code target}, starting from {@link DeferredValue#findOriginal} if there is one. */

@@ -4,7 +4,7 @@ import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.time.LocalDate;
+import java.time.LocalDateTime;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,6 +38,9 @@ class SqlKnownIssuesTest {
             strings = {
                 "SELECT DAY(LAST_DAY('0000-02-01'))",
                 "CREATE TABLE sale (sold_at DATETIME, KEY (sold_at)); INSERT INTO sale VALUES ('2027-01-02 03:04:03'); SELECT COUNT(*) FROM sale WHERE sold_at = '2027-01-02 03:04:02.6'",
+                "SET @time = '03:04:05'; PREPARE query FROM 'SELECT HOUR(?)'; EXECUTE query USING @time",
+                "SELECT HOUR('2026-01-02T03:04:05 PM')",
+                "CREATE TABLE seat (note TEXT); INSERT INTO seat VALUES ('a'); SELECT HEX(LAG(note, 1, CHAR(254)) OVER ()) FROM seat",
                 "SELECT _rowid FROM event WHERE id = 1",
                 "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
                 "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
@@ -86,6 +89,16 @@ class SqlKnownIssuesTest {
                 PREPARE query FROM 'SELECT CAST(COALESCE(%s, ?) AS CHAR) FROM sale';
                 SET @value = NULL;
                 EXECUTE query USING @value""".formatted(column));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COUNT(*)", "MIN(kind) IS NOT NULL"})
+    @ExpectedFailure(issue = "enum_lookup_ignores_member_number", message = "MySQL: \\[1], BlipDB: \\[0]")
+    void indexLookupReadsTextAsTheNumberOfAMember(String item) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (id INT PRIMARY KEY, kind ENUM('box', 'aisle') COLLATE utf8mb4_general_ci, KEY (kind));
+                INSERT INTO seat VALUES (1, 'box'), (2, 'aisle');
+                SELECT %s FROM seat WHERE kind = '1'""".formatted(item));
     }
 
     @Test
@@ -215,7 +228,9 @@ class SqlKnownIssuesTest {
             strings = {
                 "SET @value = 20240105; PREPARE query FROM 'SELECT COALESCE(?, TIMESTAMP(''2024-01-01'', sold_at)) = 20240105 FROM sale'",
                 "SET @value = 240105101112; PREPARE query FROM 'SELECT IF(id = 1, ?, DATE(sold_at)) + 0 = 20240105101112 FROM sale'",
-                "SET @value = 20240105; PREPARE query FROM 'SELECT IF(id = 1, ?, sold_at) IN (5, 20240105) FROM sale'"
+                "SET @value = 20240105101112; PREPARE query FROM 'SELECT COALESCE(?, sold_at) > 240106 FROM sale'",
+                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT YEAR(IF(id = 1, ?, price)) = 2024 FROM sale'",
+                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT LENGTH(IF(id = 1, ?, id)) = 10 FROM sale'"
             })
     @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[1], BlipDB: \\[(0|null)]")
     void parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader(String preparation) throws Exception {
@@ -246,54 +261,6 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"20260102T030400Z", "2026-01-02 03:04 ", "2026-01-02 03:04:05-00:00"})
-    @ExpectedFailure(issue = "datetime_suffix_is_dropped", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void dateTimeWithASuffixIsInvalid(String text) throws Exception {
-        servers.assertSameResult("SELECT DATE('" + text + "') IS NULL");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "datetime_suffix_is_dropped", message = "MySQL: \\[20], BlipDB: \\[null]")
-    void dateTimeWithAnInvalidSuffixGivesItsYearAsATime() throws Exception {
-        servers.assertSameResult("SELECT MINUTE('2026-01-02 03:04:05+01')");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"CONVERT_TZ(%s, '+00:00', '+01:00')", "TIMESTAMP(%s)", "UNIX_TIMESTAMP(%s)"})
-    @ExpectedFailure(issue = "iso_datetime_text_is_misread", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void isoLiteralKeepsItsFraction(String call) throws Exception {
-        servers.assertSameResult("SELECT " + call.formatted("'2026-01-02T03:04:05.123'") + " LIKE '%.123'");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT HOUR('20260102T030405')",
-                "SET @time = '2026-01-02T03:04:05'; PREPARE query FROM 'SELECT HOUR(?)'; EXECUTE query USING @time"
-            })
-    @ExpectedFailure(issue = "iso_datetime_text_is_misread", message = "MySQL: \\[3], BlipDB: \\[(838|0)]")
-    void isoTextGivesItsTimeOfDay(String script) throws Exception {
-        servers.assertSameResult(script);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"kind = '1\\r'", "tags = '1 '", "tags = ' '"})
-    @ExpectedFailure(issue = "member_number_ignores_whitespace", message = "MySQL: error 1265, BlipDB: 1 affected")
-    void memberNumberWithTrailingWhitespaceIsRefused(String assignment) throws Exception {
-        servers.assertSameResult(
-                "CREATE TABLE seat (kind ENUM('box'), tags SET('aisle')); INSERT INTO seat SET " + assignment);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "invalid_separator_bytes_are_replaced", message = "MySQL: error 3854, BlipDB: 1 affected")
-    void separatorThatIsInvalidTextIsRefused() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
-                INSERT INTO seat VALUES ('a');
-                UPDATE seat SET note = CONCAT_WS(CHAR(254), note, note)""");
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"GROUP_CONCAT(%s)", "%s, ROW_NUMBER() OVER ()"})
     @ExpectedFailure(issue = "materialized_conditional_lacks_scale", message = "MySQL: \\[0\\.00.*BlipDB: \\[0[^.]")
     void materializedConditionalHasTheCommonScale(String items) throws Exception {
@@ -301,15 +268,6 @@ class SqlKnownIssuesTest {
                 CREATE TABLE sale (id INT, price DECIMAL(5, 2));
                 INSERT INTO sale VALUES (1, 1);
                 SELECT %s FROM sale""".formatted(items.formatted("CASE id + 0 WHEN 1 THEN 0 ELSE price END")));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "addtime_keeps_date_of_text_parameter", message = "MySQL: \\[5], BlipDB: \\[null]")
-    void textParameterOfAddtimeIsATime() throws Exception {
-        servers.assertSameResult("""
-                SET @time = '2026-01-02 03:04:05';
-                PREPARE query FROM "SELECT HOUR(ADDTIME(TIME '01:00:00', ADDTIME(?, '01:00:00')))";
-                EXECUTE query USING @time""");
     }
 
     @Test
@@ -364,13 +322,13 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"?", "ADDTIME(?, '01:00')"})
+    @ValueSource(strings = {"IF(RAND() < 2, ?, TIME '01:00:00')", "COALESCE(?, TIME '01:00:00')"})
     @ExpectedFailure(issue = "addtime_rejects_aggregated_datetime", message = "MySQL: 1, BlipDB: 0")
     void dateParameterIsNotATimeInterval(String amount) throws Exception {
         servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
             String query = "SELECT TIMESTAMP('2024-01-01', %s) IS NULL".formatted(amount);
             try (var statement = connector.openSession().connection().prepareStatement(query)) {
-                statement.setObject(1, LocalDate.of(2026, 1, 2));
+                statement.setObject(1, LocalDateTime.of(2026, 1, 2, 3, 4, 5));
                 var rows = statement.executeQuery();
                 return rows.next() ? rows.getString(1) : "no row";
             }

@@ -13,6 +13,8 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
+import io.blipdb.sql.expression.TimeWithDateText;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
@@ -68,9 +70,10 @@ public final class Casts {
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
             case STRING -> {
                 // The selected branch keeps its own scale, and a BIT value its bytes.
-                Expression source = operand instanceof CaseSelection
-                                && operand.type().isNumeric()
-                                && !Version3Rules.keepsEarlierBinding()
+                Expression source = operand instanceof TimeWithDateText
+                                || (operand instanceof CaseSelection
+                                        && operand.type().isNumeric()
+                                        && !Version3Rules.keepsEarlierBinding())
                         ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
                         : operand;
                 yield derivation.apply(
@@ -83,7 +86,7 @@ public final class Casts {
                         (bytes, context) -> hasLength ? fitBytes(bytes, target, context) : bytes);
             case TIME ->
                 derivation.apply(
-                        Operand.asTime(operand),
+                        Operand.asTime(ParameterValue.normalizeIsoDateTime(operand)),
                         (time, _) -> Temporals.toTime(Temporals.roundMicros(Temporals.toMicros(time), target.scale())));
             case DATE -> derivation.apply(Operand.asDateTimeOrZero(operand), (value, _) -> value.toLocalDate());
             case DATETIME, TIMESTAMP ->

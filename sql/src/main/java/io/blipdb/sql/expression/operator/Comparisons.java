@@ -94,12 +94,7 @@ public final class Comparisons {
         // One numeric limit makes both comparisons of a string numeric.
         boolean isNumeric = operand.type().isString()
                 && (low.type().isNumeric() || high.type().isNumeric());
-        // A placeholder that is compared as a number need not be a valid date or time.
-        isNumeric |= operand instanceof CaseSelection selection
-                && selection.type().isTemporal()
-                && selection.hasPlaceholderResult()
-                && Coercions.getComparisonType(operand, low).isNumeric()
-                && Coercions.getComparisonType(operand, high).isNumeric();
+        isNumeric |= comparesPlaceholderAsNumber(operand, List.of(low, high));
         return CachedValue.shareOperand(
                 isNumeric
                         ? Coercions.coerceTo(operand, SqlType.DOUBLE)
@@ -109,6 +104,16 @@ public final class Comparisons {
                                 ComparisonOperator.GREATER_OR_EQUAL, ComparisonOperands.keepOwnType(value, low), low),
                         createLenient(
                                 ComparisonOperator.LESS_OR_EQUAL, ComparisonOperands.keepOwnType(value, high), high))));
+    }
+
+    /** A placeholder of a temporal conditional need not be a valid date or time if all {@code values} are numbers. */
+    static boolean comparesPlaceholderAsNumber(Expression operand, List<Expression> values) {
+        return operand instanceof CaseSelection selection
+                && selection.type().isTemporal()
+                && selection.hasPlaceholderResult()
+                && values.stream()
+                        .allMatch(value ->
+                                Coercions.getComparisonType(operand, value).isNumeric());
     }
 
     private static Expression createNullSafeEqual(Expression first, Expression second, Comparator<Object> order) {

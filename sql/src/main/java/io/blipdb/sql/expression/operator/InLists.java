@@ -23,7 +23,9 @@ public final class InLists {
     private InLists() {}
 
     public static Expression create(Expression tested, List<Expression> listedValues) {
-        Expression operand = ListedStrings.toCommonType(tested, listedValues);
+        Expression operand = listedValues.size() > 1 && Comparisons.comparesPlaceholderAsNumber(tested, listedValues)
+                ? Coercions.coerceTo(tested, SqlType.DOUBLE)
+                : ListedStrings.toCommonType(tested, listedValues);
         List<Expression> values = prepareValues(operand, listedValues);
         if (values.size() >= MIN_HASHED_SIZE
                 && Variability.CONSTANT.combineWith(values).isFixedInStatement()) {

@@ -50,7 +50,7 @@ public final class StringAssembly {
         Collation collation = call.resolveCollationFrom(0);
         return deriveString(sumLengths(call) + call.getDisplayLength(0) * (call.size() - 3), collation)
                 .apply(
-                        call.asString(0, collation),
+                        call.asResultString(0, collation),
                         Operand.ofNonNull(call.asStringsFrom(1, collation)),
                         (separator, parts, context) -> joinParts(call, collation, separator, parts, context));
     }

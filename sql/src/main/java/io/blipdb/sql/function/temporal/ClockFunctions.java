@@ -55,7 +55,7 @@ public final class ClockFunctions {
         registry.define(
                 "convert_tz",
                 3,
-                call -> Derivation.of(SqlType.ofDateTime(FractionScales.getScale(call.get(0))))
+                call -> Derivation.of(SqlType.ofDateTime(FractionScales.getDateOrTimeScale(call.get(0))))
                         .apply(call.asDateTime(0), asZone(call, 1), asZone(call, 2), (value, source, target, _) -> {
                             Instant instant = Temporals.toInstant(value, source);
                             return isConvertible(instant) ? LocalDateTime.ofInstant(instant, target) : value;

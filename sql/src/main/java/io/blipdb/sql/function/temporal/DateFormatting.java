@@ -7,6 +7,7 @@ import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.PartialDates;
@@ -73,7 +74,7 @@ public final class DateFormatting {
                 2,
                 call -> deriveResult(call)
                         .apply(
-                                call.asTime(0),
+                                Operand.asTime(ParameterValue.normalizeIsoDateTime(call.get(0))),
                                 call.asText(1),
                                 (time, format, _) -> formatFields(format, ZeroDates.DATE, time, SqlLocale.DEFAULT)));
         registry.define(

@@ -4,6 +4,7 @@ import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.parser.tree.IntervalUnit;
@@ -86,7 +87,7 @@ public final class TemporalFields {
                 List<ChronoUnit> fields = Interval.getFields(unit);
                 yield Derivation.of(SqlType.BIGINT)
                         .apply(
-                                TemporalOperands.asDateTimeOrTime(operand),
+                                TemporalOperands.asDateTimeOrTime(ParameterValue.normalizeIsoDateTime(operand)),
                                 (value, _) -> concatenateTimeFields(value, fields));
             }
         };
@@ -105,7 +106,10 @@ public final class TemporalFields {
     }
 
     private static Expression bindTimeField(Call call, ChronoUnit field) {
-        return Derivation.of(SqlType.BIGINT).apply(call.asTime(0), (time, _) -> getTimeField(time.abs(), field));
+        return Derivation.of(SqlType.BIGINT)
+                .apply(
+                        Operand.asTime(ParameterValue.normalizeIsoDateTime(call.get(0))),
+                        (time, _) -> getTimeField(time.abs(), field));
     }
 
     private static long concatenateTimeFields(Object value, List<ChronoUnit> fields) {

@@ -5,17 +5,22 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.FractionScales;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.TimeWithDateText;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.TemporalConversions;
+import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +37,8 @@ public final class TimeFunctions {
                 "timestamp",
                 1,
                 2,
-                call -> Derivation.of(SqlType.ofDateTime(getMaxScale(call)))
+                call -> Derivation.of(SqlType.ofDateTime(
+                                Math.max(FractionScales.getDateOrTimeScale(call.get(0)), getMaxScale(call))))
                         .apply(
                                 Operand.asDateTimeUnlessPartial(call.get(0)),
                                 asAmount(call.withDefault(1, Duration.ZERO)),
@@ -62,6 +68,14 @@ public final class TimeFunctions {
 
     /** A value with a date is no amount, although a temporal constant gives its time of day. */
     private static Operand<Duration> asAmount(Call call) {
+        if (ParameterValue.isPlaceholder(call.get(1)) && call.getType(1).hasDate()) {
+            // Unless the result has a date, MySQL takes the day of the month of a DATE as a number of days.
+            boolean takesDays = call.getType(1).kind() == TypeKind.DATE
+                    && !call.name().equals("timestamp")
+                    && (!call.getType(0).hasDate() || hasTimePlaceholder(call));
+            return Operand.asDateTimeOrZero(call.get(1))
+                    .map((date, _) -> takesDays ? Duration.ofDays(PartialDates.getDay(date.toLocalDate())) : null);
+        }
         return call.getType(1).isTemporal() && !(call.get(1) instanceof RowValue)
                 ? call.asTime(1)
                 : TemporalOperands.asDateTimeOrTime(call.get(1))
@@ -80,9 +94,19 @@ public final class TimeFunctions {
 
     private static Expression bindAddition(Call call, Operand<Duration> amount) {
         Operand<Object> start = TemporalOperands.asDateTimeOrTime(call.get(0));
+        if (hasTimePlaceholder(call)) {
+            return new TimeWithDateText(
+                    Derivation.of(SqlType.ofTime(SqlType.MAX_TEMPORAL_SCALE))
+                            .apply(start, amount, (value, time, context) -> toTimeOfDay(addTime(value, time, context))),
+                    call.deriveText(MAX_TEXT_LENGTH)
+                            .apply(
+                                    start,
+                                    amount,
+                                    (value, time, context) -> formatWithMicros(addTime(value, time, context))));
+        }
         if (call.getType(0).isTemporal()) {
-            return Derivation.of(SqlType.of(
-                            call.getType(0).hasDate() ? TypeKind.DATETIME : TypeKind.TIME, 0, getMaxScale(call)))
+            int scale = ParameterValue.isPlaceholder(call.get(1)) ? SqlType.MAX_TEMPORAL_SCALE : getMaxScale(call);
+            return Derivation.of(SqlType.of(call.getType(0).hasDate() ? TypeKind.DATETIME : TypeKind.TIME, 0, scale))
                     .apply(start, amount, TimeFunctions::addTime);
         }
         return call.deriveText(MAX_TEXT_LENGTH)
@@ -90,6 +114,22 @@ public final class TimeFunctions {
                         start,
                         amount,
                         (value, time, context) -> TemporalOperands.formatResult(addTime(value, time, context)));
+    }
+
+    /** MySQL derives the type TIME for a placeholder as the first argument, and changes that only for a DATE. */
+    private static boolean hasTimePlaceholder(Call call) {
+        return ParameterValue.isPlaceholder(call.get(0)) && call.getType(0).kind() != TypeKind.DATE;
+    }
+
+    private static @Nullable Object toTimeOfDay(@Nullable Object sum) {
+        return sum instanceof LocalDateTime dateTime ? Temporals.getTimeOfDay(dateTime) : sum;
+    }
+
+    private static @Nullable String formatWithMicros(@Nullable Object sum) {
+        TypeKind kind = sum instanceof Duration ? TypeKind.TIME : TypeKind.DATETIME;
+        return sum == null
+                ? null
+                : TextFormat.formatValue(SqlType.of(kind, 0, SqlType.MAX_TEMPORAL_SCALE), sum, ZoneOffset.UTC);
     }
 
     private static @Nullable Object addTime(Object start, Duration amount, EvaluationContext context) {

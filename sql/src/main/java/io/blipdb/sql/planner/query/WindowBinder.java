@@ -188,9 +188,9 @@ final class WindowBinder {
         Expression defaultValue = Iterables.get(arguments, 2, Constant.NULL);
         SqlType type = Coercions.unifyTypes(List.of(arguments.getFirst(), defaultValue));
         WindowFunction function = new OffsetFunction(
-                Coercions.coerceTo(arguments.getFirst(), type),
+                Coercions.coerceTo(Coercions.coerceResult(arguments.getFirst(), type), type),
                 Iterables.get(arguments, 1, ONE),
-                Coercions.coerceTo(defaultValue, type),
+                Coercions.coerceTo(Coercions.coerceResult(defaultValue, type), type),
                 name.equals("LEAD"));
         return new TypedFunction(function, type, true);
     }

@@ -58,8 +58,8 @@ public record ColumnAssigner(String columnName, SqlType type, boolean usesVersio
             }
             case BINARY, VARBINARY, BLOB -> StringAssignment.toBytes(assigned);
             case POINT -> StringAssignment.toPoint(assigned);
-            case ENUM -> StringAssignment.toEnumMember(assigned);
-            case SET -> StringAssignment.toSetMembers(assigned);
+            case ENUM -> applyRules(() -> StringAssignment.toEnumMember(assigned));
+            case SET -> applyRules(() -> StringAssignment.toSetMembers(assigned));
             case JSON -> StringAssignment.toDocument(assigned);
             case DATE, DATETIME, TIMESTAMP -> {
                 Object stored = applyRules(() -> TemporalAssignment.toDate(assigned));

@@ -8,6 +8,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Members;
@@ -21,9 +22,14 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 
 /** Assignment to string, ENUM, SET and JSON columns. */
 final class StringAssignment {
+    private static final int MAX_ENUM_NUMBER_LENGTH = 5;
+    private static final int MAX_SET_NUMBER_LENGTH = 21;
+    private static final Pattern MEMBER_NUMBER = Pattern.compile("\\s*[+-]?\\d+");
+
     private StringAssignment() {}
 
     static String toCharacters(AssignedValue assigned) {
@@ -93,10 +99,9 @@ final class StringAssignment {
 
     static String toEnumMember(AssignedValue assigned) {
         SqlType target = assigned.target();
-        int index = assigned.source().isNumeric()
-                ? -1
-                : Members.findIndex(target, Values.trimTrailingSpaces(assigned.getText()));
-        long number = index >= 0 ? index + 1 : readMemberNumber(assigned);
+        String text = trimMemberText(assigned);
+        int index = assigned.source().isNumeric() ? -1 : findMemberIndex(target, text);
+        long number = index >= 0 ? index + 1 : readMemberNumber(assigned, text, MAX_ENUM_NUMBER_LENGTH);
         if (number < (assigned.source().isString() ? 0 : 1)
                 || number > target.members().size()) {
             assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
@@ -113,13 +118,19 @@ final class StringAssignment {
         SqlType target = assigned.target();
         long bits = 0;
         boolean isValid = true;
-        for (String member : Members.splitSet(Values.trimTrailingSpaces(assigned.getText()))) {
-            int index = Members.findIndex(target, member);
+        for (String member : Members.splitSet(trimMemberText(assigned))) {
+            int index = findMemberIndex(target, member);
             isValid &= index >= 0;
             bits |= index >= 0 ? 1L << index : 0;
         }
-        if (assigned.source().isNumeric() || (bits == 0 && readMemberNumber(assigned) >= 0)) {
-            bits = readMemberNumber(assigned);
+        String text = assigned.getText();
+        long number = readMemberNumber(assigned, text, MAX_SET_NUMBER_LENGTH);
+        if (bits == 0 && !text.isEmpty() && text.length() <= MAX_SET_NUMBER_LENGTH && !Version3Rules.isEnabled()) {
+            // MySQL reads text that sets no bit as a number, even if it has only spaces.
+            isValid = false;
+        }
+        if (assigned.source().isNumeric() || (bits == 0 && number >= 0)) {
+            bits = number;
             isValid = Long.SIZE - Long.numberOfLeadingZeros(bits)
                     <= target.members().size();
             bits = isValid || assigned.source().isNumeric() ? bits : 0;
@@ -148,17 +159,31 @@ final class StringAssignment {
         };
     }
 
-    /** Returns -1 for a string that is not an integer. */
-    private static long readMemberNumber(AssignedValue assigned) {
+    private static String trimMemberText(AssignedValue assigned) {
+        return assigned.target().collation() == Collation.BINARY_MEMBERS && !Version3Rules.isEnabled()
+                ? assigned.getText()
+                : Values.trimTrailingSpaces(assigned.getText());
+    }
+
+    /** A space before the comma of a SET is significant even in a PAD SPACE collation. */
+    private static int findMemberIndex(SqlType target, String text) {
+        return text.endsWith(" ") && !Version3Rules.isEnabled() ? -1 : Members.findIndex(target, text);
+    }
+
+    /** Returns -1 if the value is no number, and its {@code text} no integer of up to {@code maxLength} characters. */
+    private static long readMemberNumber(AssignedValue assigned, String text, int maxLength) {
         if (assigned.value() instanceof BigDecimal exact) {
             return NumericRange.BIGINT.clamp(exact).longValue();
         }
-        return assigned.value() instanceof Number number
-                ? number.longValue()
-                : Objects.requireNonNullElse(
-                        Longs.tryParse(CharMatcher.anyOf(" +")
-                                .trimLeadingFrom(assigned.getText().strip())),
-                        -1L);
+        if (assigned.value() instanceof Number number) {
+            return number.longValue();
+        }
+        boolean isInteger = Version3Rules.isEnabled()
+                || (text.length() <= maxLength && MEMBER_NUMBER.matcher(text).matches());
+        return isInteger
+                ? Objects.requireNonNullElse(
+                        Longs.tryParse(CharMatcher.anyOf(" +").trimLeadingFrom(text.strip())), -1L)
+                : -1;
     }
 
     private static boolean isFractional(AssignedValue assigned) {

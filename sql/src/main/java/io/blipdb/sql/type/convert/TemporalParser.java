@@ -29,18 +29,25 @@ public final class TemporalParser {
     private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
     private static final long MAX_FIRST_FIELD = 0xFFFF_FFFFL;
     private static final Pattern DATE_AND_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d \\d");
+    private static final Pattern COMPACT_ISO_DATETIME =
+            Pattern.compile("(\\d{6}|\\d{8})T(\\d++|\\d{6}\\.\\d*+)(?![\\p{Punct}&&[^+-]])");
     private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
     private static final Pattern TRAILING_OFFSET = Pattern.compile("(?<=\\d)" + OFFSET + "$");
+    private static final CharMatcher COMPACT_FIELDS =
+            CharMatcher.inRange('0', '9').or(CharMatcher.is('T'));
     private static final CharMatcher PUNCTUATION =
             CharMatcher.anyOf("!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~").precomputed();
 
     private final String text;
+    private final boolean hasTrailingWhitespace;
     private int position;
     private int scale;
+    private boolean isSuffixRejected;
     private @Nullable IrregularDate irregularDate;
 
     private TemporalParser(String text) {
         this.text = text.strip();
+        hasTrailingWhitespace = !this.text.isEmpty() && Character.isWhitespace(text.charAt(text.length() - 1));
     }
 
     /** Returns null if {@code text} is not a valid date. All zeros give {@link ZeroDates#DATETIME}. */
@@ -55,12 +62,15 @@ public final class TemporalParser {
 
     /** Also accepts a trailing UTC offset such as {@code +05:30}, and then converts the value to {@code timeZone}. */
     public static @Nullable Result<LocalDateTime> parseZonedDateTime(String text, ZoneId timeZone) {
-        TemporalParser parser = new TemporalParser(text);
-        Result<LocalDateTime> local = parser.readDateTime();
-        if (local == null || !local.isTruncated() || !parser.isAtOffset()) {
+        return new TemporalParser(text).readZonedDateTime(timeZone);
+    }
+
+    private @Nullable Result<LocalDateTime> readZonedDateTime(ZoneId timeZone) {
+        Result<LocalDateTime> local = readDateTime();
+        if (local == null || !local.isTruncated() || !isAtOffset()) {
             return local;
         }
-        ZoneId offset = TimeZones.findZone(parser.text.substring(parser.position));
+        ZoneId offset = TimeZones.findZone(text.substring(position));
         if (offset == null || ZeroDates.isZero(local.value())) {
             return null;
         }
@@ -74,19 +84,23 @@ public final class TemporalParser {
     /** Returns null if {@code text} is not a valid time. The result can exceed the range of TIME. */
     public static @Nullable Result<Duration> parseTime(String text, ZoneId timeZone) {
         TemporalParser parser = new TemporalParser(text);
-        Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parseZonedDateTime(text, timeZone) : null;
+        Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parser.readZonedDateTime(timeZone) : null;
         if (dateTime != null && dateTime.hasTime()) {
             // A fraction that rounds up to midnight gives 24:00:00.
-            boolean endsDay = dateTime.value().toLocalTime().equals(LocalTime.MIDNIGHT) && text.contains("23:59:59.");
+            boolean endsDay = dateTime.value().toLocalTime().equals(LocalTime.MIDNIGHT)
+                    && (text.contains("23:59:59.") || (parser.isCompactIsoDateTime() && text.contains("T235959.")));
             return new Result<>(
                     endsDay ? Duration.ofDays(1) : Temporals.getTimeOfDay(dateTime.value()),
                     true,
                     dateTime.scale(),
                     dateTime.isTruncated());
         }
+        parser.position = 0;
         int digitCount = parser.countDigits();
+        // After an invalid suffix, MySQL reads the first field as a time.
         boolean isInvalidDateTime = dateTime == null
-                && (DATE_AND_HOUR.matcher(text).lookingAt()
+                && ((!parser.isSuffixRejected
+                                && (DATE_AND_HOUR.matcher(text).lookingAt() || parser.isCompactIsoDateTime()))
                         || digitCount == MIN_DATETIME_LENGTH
                         || digitCount == MIN_DATETIME_LENGTH + 2);
         return isInvalidDateTime ? null : parser.readTime();
@@ -104,7 +118,14 @@ public final class TemporalParser {
     }
 
     private boolean canBeDateTime() {
-        return text.length() >= MIN_DATETIME_LENGTH && (text.contains(" ") || countDigits() >= MIN_DATETIME_LENGTH);
+        return text.length() >= MIN_DATETIME_LENGTH
+                && (text.contains(" ") || countDigits() >= MIN_DATETIME_LENGTH || isCompactIsoDateTime());
+    }
+
+    private boolean isCompactIsoDateTime() {
+        return text.length() >= MIN_DATETIME_LENGTH
+                && COMPACT_ISO_DATETIME.matcher(text).lookingAt()
+                && !Version3Rules.isEnabled();
     }
 
     private @Nullable Result<LocalDateTime> readDateTime() {
@@ -112,7 +133,17 @@ public final class TemporalParser {
         boolean isCompact = digitCount == text.length()
                 || text.charAt(digitCount) == '.'
                 || (digitCount > 4 && text.charAt(digitCount) == 'T');
-        int yearLength = !isCompact ? digitCount : digitCount == 4 || digitCount == 8 || digitCount >= 14 ? 4 : 2;
+        int compactLength = digitCount;
+        if (isCompact && !Version3Rules.isEnabled()) {
+            // The T counts as a digit, and only a fraction can follow the fields.
+            compactLength = text.length() - COMPACT_FIELDS.trimLeadingFrom(text).length();
+            if (compactLength == text.length() ? hasTrailingWhitespace : text.charAt(compactLength) != '.') {
+                isSuffixRejected = digitCount > "YYMMDD".length();
+                return null;
+            }
+        }
+        int yearLength =
+                !isCompact ? digitCount : compactLength == 4 || compactLength == 8 || compactLength >= 14 ? 4 : 2;
         int[] fields = new int[DATETIME_FIELD_COUNT];
         fields[0] = readNumber(yearLength);
         int fieldCount = 1;
@@ -123,7 +154,8 @@ public final class TemporalParser {
             return null;
         }
         long micros = fieldCount == DATETIME_FIELD_COUNT ? readFractionMicros() : 0;
-        if (position < text.length() && hasInvalidSuffix(fieldCount) && !Version3Rules.isEnabled()) {
+        isSuffixRejected = hasInvalidSuffix(fieldCount) && !Version3Rules.isEnabled();
+        if (isSuffixRejected) {
             return null;
         }
         LocalDateTime value = createDateTime(fields, yearLength == 2, micros);
@@ -135,9 +167,13 @@ public final class TemporalParser {
     /** MySQL truncates any suffix except a space after the hour or minute, and a sign that starts no UTC offset. */
     private boolean hasInvalidSuffix(int fieldCount) {
         if (fieldCount < DATETIME_FIELD_COUNT) {
-            return fieldCount > DATE_FIELD_COUNT && Character.isWhitespace(text.charAt(position));
+            return fieldCount > DATE_FIELD_COUNT
+                    && (position < text.length()
+                            ? Character.isWhitespace(text.charAt(position))
+                            : hasTrailingWhitespace);
         }
-        return (text.charAt(position) == '+' || text.charAt(position) == '-') && !isAtOffset();
+        return (text.startsWith("+", position) || text.startsWith("-", position))
+                && (!isAtOffset() || text.endsWith("-00:00") || TimeZones.findZone(text.substring(position)) == null);
     }
 
     private boolean isAtOffset() {
@@ -168,6 +204,7 @@ public final class TemporalParser {
         // Release 0.2.0 requires the hour, and limits the first field to 31 bits.
         boolean usesVersion3Rules = Version3Rules.isEnabled();
         boolean isNegative = text.startsWith("-");
+        scale = 0;
         position = isNegative ? 1 : 0;
         boolean omitsHour = !usesVersion3Rules && text.startsWith(":", position) && isDigitAt(position + 1);
         if (!isDigitAt(position) && !text.startsWith(".") && !omitsHour) {
