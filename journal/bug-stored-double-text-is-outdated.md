@@ -7,6 +7,7 @@ so a unique key admits the same number again, and a child with the same expressi
 
 **Cause.** The conversion changed, but stored columns keep their values, and no rule of release 0.1.0 is kept for it.
 
-**Open.** No fix was tried. A table that release 0.2.0 has written may already hold both texts.
+**Open.** No fix of the duplicate was tried. A table that release 0.2.0 has written may already hold both texts, so neither conversion agrees with all its rows.
+An update of another column now [keeps the text](bug-stored-upper-value-is-outdated.md), and so the row's children.
 
 **Test.** `UpgradeKnownIssuesTest.storedTextOfAnEarlierDefinitionKeepsTheScaleOfItsDouble`.

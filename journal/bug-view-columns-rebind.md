@@ -8,8 +8,9 @@ A join's unqualified column became error 1052, which also failed every dump of t
 **Cause.** The stored query kept unqualified names and `NATURAL`, and each use resolved them again.
 
 **Fix.** `CREATE VIEW` qualifies the columns of joins and outer references, and replaces `NATURAL` with `USING`. A rewritten select item keeps its label as an alias.
+An `ALTER TABLE` that changes the column names of a table first does the same to the valid views of earlier releases that name it.
 
-**Test.** `QueryComparisonTest.addedColumnDoesNotChangeAView`.
+**Test.** `QueryComparisonTest.addedColumnDoesNotChangeAView` and `UpgradeKnownIssuesTest.addedColumnDoesNotBreakAViewOfAnEarlierRelease`. Eleven views with joins, subqueries and unions
+also kept their rows on real nodes that were upgraded from 0.1.0 and 0.2.0.
 
-**Cost.** `SHOW CREATE VIEW` shows the rewritten text. Views of earlier releases keep their text until they are created again.
-That remains as the [known issue](../README.md#known-issues) `view_columns_rebind`.
+**Cost.** `SHOW CREATE VIEW` shows the rewritten text. Such an `ALTER TABLE` plans those views.

@@ -42,6 +42,20 @@ public record View(
                 collation);
     }
 
+    public View withQueryText(String newText) {
+        return new View(
+                name,
+                newText,
+                defaultDatabase,
+                columnNames,
+                queryColumnNames,
+                algorithm,
+                definer,
+                invokerSecurity,
+                checkOption,
+                collation);
+    }
+
     /** Returns the collation that SHOW CREATE VIEW reports. */
     public Collation getReportedCollation() {
         return Objects.requireNonNullElse(collation, Collation.DEFAULT);

@@ -33,8 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
 final class AlterTableStatement {
@@ -58,12 +60,24 @@ final class AlterTableStatement {
                     table,
                     editor,
                     context);
+            if (!getColumnNames(table.getColumns())
+                    .equals(getColumnNames(change.target().columns()))) {
+                ViewNormalizer.normalizeStoredViews(
+                        table, editor, context.transactions().manager());
+            }
             boolean visitsRows = SchemaChanges.startChange(editor, table, change);
             checkAlgorithm(statement, table, change.target(), visitsRows);
             return visitsRows ? Optional.of(change) : Optional.empty();
         });
         pendingChange.ifPresent(change -> finishChange(statement, name, change, context));
         context.sink().setUpdateResult(0, 0, 0, "Records: 0  Duplicates: 0  Warnings: 0");
+    }
+
+    private static Set<String> getColumnNames(List<Column> columns) {
+        return columns.stream()
+                .filter(column -> !column.isHidden())
+                .map(Column::name)
+                .collect(Collectors.toSet());
     }
 
     private static void finishChange(

@@ -2,12 +2,18 @@ package io.blipdb.sql.ddl;
 
 import static java.util.stream.Collectors.joining;
 
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.QueryRewriter;
+import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.ViewLabels;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -35,15 +41,56 @@ final class ViewNormalizer extends ViewDescriber implements NameResolutionListen
     private final IdentityHashMap<SelectItem, Integer> wildcardColumnCounts = new IdentityHashMap<>();
 
     ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning, boolean isFromMariaDb) {
+        this(
+                QueryRewriter.replaceInvalidLabels(
+                        isFromMariaDb
+                                ? HiddenTables.renameHidingTables(statement.queryText(), planning)
+                                : statement.queryText()),
+                planning,
+                planning.getConnectionCollation(),
+                isFromMariaDb ? ViewLabels.MARIADB_REPETITION_PREFIX : ViewLabels.NAME_PREFIX,
+                statement.name().database());
+    }
+
+    private ViewNormalizer(
+            String queryText,
+            PlanningContext planning,
+            Collation collation,
+            String repetitionPrefix,
+            @Nullable String viewDatabase) {
         super(planning.getCatalog(), planning.getTransactionManager(), planning.getDefaultDatabase(), _ -> {});
         this.planning = planning;
-        rewriter = new QueryRewriter(QueryRewriter.replaceInvalidLabels(
-                isFromMariaDb
-                        ? HiddenTables.renameHidingTables(statement.queryText(), planning)
-                        : statement.queryText()));
-        repetitionPrefix = isFromMariaDb ? ViewLabels.MARIADB_REPETITION_PREFIX : ViewLabels.NAME_PREFIX;
-        viewDatabase = statement.name().database();
-        collation = planning.getConnectionCollation();
+        this.rewriter = new QueryRewriter(queryText);
+        this.repetitionPrefix = repetitionPrefix;
+        this.viewDatabase = viewDatabase;
+        this.collation = collation;
+    }
+
+    /** Normalizes the views that may read {@code table} before its column names change. Earlier releases did not do so. */
+    static void normalizeStoredViews(Table table, CatalogEditor editor, TransactionManager manager) {
+        Catalog catalog = editor.getOriginalCatalog();
+        for (View view : catalog.getViews()) {
+            if (!view.queryText().contains(table.getName().replace("`", "``"))) {
+                continue;
+            }
+            var describer = new ViewDescriber(catalog, manager, view.defaultDatabase(), _ -> {});
+            try {
+                var normalizer = new ViewNormalizer(
+                        view.queryText(), describer, view.getReportedCollation(), ViewLabels.NAME_PREFIX, null);
+                normalizer.describeQuery(normalizer.rewriter.getQuery());
+                String text = normalizer.rewriter.buildText();
+                if (!text.equals(view.queryText())) {
+                    // Planning verifies the new text.
+                    describer.describeQuery(SqlParser.parseQuery(text));
+                    editor.putView(view.withQueryText(text));
+                }
+            } catch (SqlException error) {
+                // An invalid view keeps its text; the new column may be the one that it lacks.
+                if (error.isTransient()) {
+                    throw error;
+                }
+            }
+        }
     }
 
     @Override

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs of a cluster during and after its upgrade from release 0.1.0. */
 @Timeout(300)
@@ -43,16 +45,21 @@ class UpgradeKnownIssuesTest {
                 INSERT INTO shop.customer VALUES ('O''Brien')""");
     }
 
-    @Test
-    @ExpectedFailure(issue = "view_columns_rebind", message = "the view's query.*but was: 1052")
-    void addedColumnDoesNotBreakAViewOfAnEarlierRelease() {
-        cluster.executeScript(first, "CREATE TABLE shop.sale (id INT)");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT name FROM customer, sale",
+                "SELECT name FROM customer NATURAL JOIN sale",
+                "SELECT name FROM customer WHERE EXISTS (SELECT 1 FROM sale WHERE name IS NOT NULL)"
+            })
+    void addedColumnDoesNotBreakAViewOfAnEarlierRelease(String query) {
+        cluster.executeScript(first, "CREATE TABLE shop.sale (id INT); INSERT INTO shop.sale VALUES (1)");
         var manager = cluster.getTransactionManager(0);
         var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
         List<String> names = List.of("name");
         View unqualified = new View(
                 new QualifiedName("shop", "report"),
-                "SELECT name FROM customer, sale",
+                query,
                 "shop",
                 names,
                 names,
@@ -69,9 +76,8 @@ class UpgradeKnownIssuesTest {
                 Thread::startVirtualThread));
         cluster.executeScript(first, "SELECT * FROM shop.report; ALTER TABLE shop.sale ADD name INT");
 
-        assertThat(tryStatement(first, "SELECT * FROM shop.report").errorNumber())
-                .as("the view's query")
-                .isZero();
+        assertThat(cluster.executeStatement(second, "SELECT * FROM shop.report").listKeys())
+                .containsExactly("O'Brien");
     }
 
     @Test
@@ -127,13 +133,16 @@ class UpgradeKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "stored_upper_value_is_outdated", message = "the update.*but was: 1451")
     void parentWithAStoredKeyIsUpdatedAfterTheMigration() {
         migrateArtist();
 
         assertThat(tryStatement(first, "UPDATE shop.artist SET fee = 2").errorNumber())
                 .as("the update")
                 .isZero();
+        cluster.executeScript(first, "DELETE FROM shop.concert; UPDATE shop.artist SET name = 'a'");
+        assertThat(cluster.executeStatement(first, "SELECT name FROM shop.artist WHERE digest = UNHEX(MD5('A'))")
+                        .listKeys())
+                .containsExactly("a");
     }
 
     /** Release 0.2.0 accepts this row, so its tables may hold it. */

@@ -104,6 +104,17 @@ public final class OutdatedValues {
                 && SessionDependencies.findSettings(column).isEmpty();
     }
 
+    /**
+     * Returns whether an update that changes no operand of {@code column} must keep its value, which release 0.1.0 may have
+     * computed differently, and which child rows may reference.
+     */
+    public static boolean isKeptByUpdate(Column column, Table table) {
+        return column.source().kind() == ValueSource.Kind.GENERATED_STORED
+                && column.usesVersion3Rules()
+                && !SessionDependencies.dependsOnTimeZone(column, table)
+                && SessionDependencies.findSettings(column).isEmpty();
+    }
+
     /** Returns whether a virtual {@code column} calls UPPER or LOWER, itself or through another. */
     private static boolean mapsCase(Column column, Table table) {
         return column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL

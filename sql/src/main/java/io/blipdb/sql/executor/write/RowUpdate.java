@@ -34,7 +34,7 @@ public record RowUpdate(TableWriter writer, Assignments assignments, List<Column
             newRow[column.getPosition()] = column.computeUpdateTime(newRow, context);
         }
         return context.tryWrite(() -> {
-            writer.getRules().completeRow(newRow, context);
+            writer.getRules().completeUpdatedRow(oldRow.values(), newRow, context);
             writer.updateRow(oldRow, newRow, context);
         });
     }

@@ -1,7 +1,11 @@
 package io.blipdb.sql.executor.write.table;
 
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
@@ -10,7 +14,9 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,6 +38,10 @@ public final class RowRules {
 
     private final List<ColumnWriter> columns;
     private final List<ColumnWriter> generatedColumns;
+
+    /** The operands of each stored column whose values an earlier release may have computed differently. */
+    private final Map<ColumnWriter, List<Integer>> earlierOperandPositions = new HashMap<>();
+
     private final List<BoundCheck> checks;
     private final @Nullable BoundCheck partitionCheck;
     private @Nullable BoundCheck replacementCheck;
@@ -43,6 +53,18 @@ public final class RowRules {
         generatedColumns = columns.stream()
                 .filter(writer -> writer.getColumn().isGenerated())
                 .toList();
+        for (ColumnWriter writer : generatedColumns) {
+            Column column = writer.getColumn();
+            if (OutdatedValues.isKeptByUpdate(column, table)) {
+                earlierOperandPositions.put(
+                        writer,
+                        TableExpressions.findColumnNames(
+                                        requireNonNull(column.source().expression()))
+                                .stream()
+                                .map(table::findColumnPosition)
+                                .toList());
+            }
+        }
         checks = table.getDeclaredChecks().stream()
                 .filter(CheckConstraint::enforced)
                 .map(check -> bindCheck(check, table))
@@ -112,6 +134,17 @@ public final class RowRules {
     /** Computes the generated columns of {@code row}, in column order, and verifies the checks. */
     public void completeRow(@Nullable Object[] row, WriteContext context) {
         completeRow(row, context, _ -> false);
+    }
+
+    /** Like {@link #completeRow}, but keeps a stored value of an earlier release unless it or an operand has changed. */
+    public void completeUpdatedRow(@Nullable Object[] oldRow, @Nullable Object[] newRow, WriteContext context) {
+        completeRow(newRow, context, column -> {
+            List<Integer> operandPositions = earlierOperandPositions.get(column);
+            return operandPositions != null
+                    && Objects.deepEquals(oldRow[column.getPosition()], newRow[column.getPosition()])
+                    && operandPositions.stream()
+                            .allMatch(position -> Objects.deepEquals(oldRow[position], newRow[position]));
+        });
     }
 
     /** Keeps the value that {@code row} has for a generated column that {@code isKept} accepts. */
