@@ -4,6 +4,7 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.Writeset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,10 @@ final class SharedLockTable {
                     (lock.holder.transactionId == transactionId ? ownLocks : locks).add(lock);
                 }
             });
+            // Such a waiter evaluates its guard again after this transaction has ended.
+            locks.removeIf(lock -> lock.holder.awaitedLock != null
+                    && ownLocks.stream()
+                            .anyMatch(own -> Arrays.equals(own.access.key(), lock.holder.awaitedLock.access.key())));
             return locks;
         });
         long ownArrivalNumber =

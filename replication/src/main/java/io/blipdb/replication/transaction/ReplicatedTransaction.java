@@ -235,6 +235,7 @@ public final class ReplicatedTransaction implements Transaction {
         }
         if (!ended && data != null && data.getLocks().hasFailedConfirmation()) {
             data.discardStatement();
+            data.getLocks().releaseUnusedReservations();
         }
     }
 

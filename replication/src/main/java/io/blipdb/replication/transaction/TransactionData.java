@@ -288,6 +288,11 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
+    public int getDeltaCount() {
+        return getTable().getDeltas().size();
+    }
+
+    @Override
     public boolean hasEarlierWrite(Access access) {
         if (statementStartWriteCount == 0) {
             return false;

@@ -2,6 +2,7 @@ package io.blipdb.replication.transaction;
 
 import static io.blipdb.replication.transaction.StatementClaims.concat;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
@@ -30,7 +31,9 @@ import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -70,6 +73,9 @@ final class TransactionLocks {
         /** Unlike {@link #hasWrites}, this ignores the earlier statements. */
         boolean hasOwnWrites();
 
+        /** Returns the number of the transaction's deltas whose guards have to hold at its commit. */
+        int getDeltaCount();
+
         /** Returns whether an earlier statement has written a key of {@code access}. */
         boolean hasEarlierWrite(Access access);
 
@@ -91,6 +97,9 @@ final class TransactionLocks {
 
     /** The parents of the child rows that the transaction has written. */
     private final NavigableSet<byte[]> referencedKeys = new TreeSet<>(Arrays::compareUnsigned);
+
+    /** The requested reservations, with the number of their delta. */
+    private final Map<Access, Integer> deltaNumbersByReservation = new LinkedHashMap<>();
 
     /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
     private @Nullable Set<Access> deniedLocks;
@@ -398,6 +407,9 @@ final class TransactionLocks {
         if (lockLoss != null) {
             throw lockLoss;
         }
+        if (!isExecuting) {
+            releaseUnusedReservations();
+        }
         if (!claims.skippingScans.isEmpty() && !claims.hasReads()) {
             claims.skippingScans.forEach(this::claimCurrentRead);
         }
@@ -473,6 +485,20 @@ final class TransactionLocks {
                     delta,
                     ReservationLocks.createLock(
                             delta.key(), settings.getLockOwner().getId(), deltaNumber, reservation));
+        }
+    }
+
+    /** Releases the reservations of discarded executions, without a wait. The release precedes later requests in the log. */
+    void releaseUnusedReservations() {
+        if (deltaNumbersByReservation.isEmpty()) {
+            return;
+        }
+        int deltaCount = statement.getDeltaCount();
+        List<Access> unused = List.copyOf(Maps.filterValues(deltaNumbersByReservation, number -> number > deltaCount)
+                .keySet());
+        if (!unused.isEmpty()) {
+            unused.forEach(deltaNumbersByReservation::remove);
+            var _ = manager.releaseProvisionalLocks(settings.getLockOwner(), unused);
         }
     }
 
@@ -904,6 +930,9 @@ final class TransactionLocks {
                     || !restartAllowed
                     || !manager.hasRoomForOptionalLocks(owner, List.of(reservation.lock()))) {
                 return awaitBarrier();
+            }
+            if (!isOnlyStatement) {
+                deltaNumbersByReservation.put(reservation.lock(), statement.getDeltaCount());
             }
             return acquireLocks(List.of(reservation.lock()), List.of(), LockPurpose.PROGRESS, () -> {
                 SequencedMap<Access, byte[]> earlier = manager.findEarlierReservations(

@@ -134,7 +134,6 @@ class HotCounterTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
     void lockWaitTimeoutReleasesTheReservation() {
         assertThat(cluster.awaitResult(second.submitStatement(formatSale(2))).errorNumber())
                 .isEqualTo(1205);
@@ -143,12 +142,38 @@ class HotCounterTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1213")
     void secondSaleOfAHolderPassesItsWaiter() {
         CompletableFuture<Response> waitingSale = second.submitStatement(formatSale(2));
         cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
 
         assertLaterSaleSucceeds(first);
+
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(waitingSale).errorNumber()).isZero();
+        cluster.executeScript(second, "COMMIT");
+        assertRemaining("0");
+    }
+
+    @Test
+    void saleThatMatchesNoRowAfterItsWaitReleasesTheReservation() {
+        CompletableFuture<Response> waitingSale = second.submitStatement(formatSale(2));
+        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+        cluster.executeScript(first, "COMMIT; BEGIN");
+        assertThat(cluster.awaitResult(waitingSale).errorNumber()).isZero();
+
+        assertLaterSaleSucceeds(first);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
+    void saleOfAFreeUnitPassesAWaitingSaleOfAnotherTransaction() {
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50");
+        CompletableFuture<Response> waitingSale = second.submitStatement(formatSale(3));
+        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+        SimulatedConnection buyer = cluster.openConnection(1);
+        cluster.executeScript(buyer, "BEGIN");
+
+        assertLaterSaleSucceeds(buyer);
     }
 
     @Test
