@@ -1,8 +1,23 @@
 package io.blipdb.testkit.interleaving;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.online.SchemaChanges;
+import io.blipdb.sql.ddl.table.TableAlteration;
+import io.blipdb.sql.expression.StrictEvaluationContext;
+import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +55,52 @@ class DefinitionKnownIssuesTest {
         assertThat(queryValues(other, "SELECT LAST_INSERT_ID()"))
                 .as("the id after the reset")
                 .isNotEqualTo(firstId);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "added_auto_increment_blocks_writers", message = "the second insert.*but was: 1205")
+    void insertsDoNotWaitForEachOtherWhileAnAutoIncrementColumnIsAdded() {
+        SimulatedConnection inserter = cluster.openConnection(0);
+        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY); INSERT INTO shop.sale VALUES (1)");
+        startPausedChange("ALTER TABLE shop.sale ADD number INT AUTO_INCREMENT UNIQUE");
+        cluster.executeScript(holder, "BEGIN; INSERT INTO shop.sale VALUES (2)");
+        cluster.executeStatement(inserter, "SET innodb_lock_wait_timeout = 1");
+
+        Response insert = cluster.awaitResult(inserter.submitStatement("INSERT INTO shop.sale VALUES (3)"));
+
+        assertThat(insert.errorNumber()).as("the second insert").isZero();
+    }
+
+    /** Records {@code sql} as a pending change that no node executes. */
+    private void startPausedChange(String sql) {
+        cluster.stopSchemaChangeRecovery();
+        var manager = cluster.getTransactionManager(0);
+        var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
+        var alter = (SchemaStatement.AlterTable)
+                SqlParser.parsePrepared(sql, ParserOptions.DEFAULT).statement();
+        var name = new QualifiedName("shop", alter.name().name());
+        var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
+        checkState(cluster.awaitResult(CompletableFuture.supplyAsync(
+                () -> transactions.executeEdit(editor -> {
+                    Table table = editor.getOriginalCatalog().getTable(name);
+                    Table target =
+                            editor.buildTable(TableAlteration.applyActions(table, alter.actions(), context), table);
+                    var change = new SchemaChange(
+                            editor.allocateId(),
+                            target.getDefinition(),
+                            name,
+                            "Z",
+                            0,
+                            List.of(),
+                            false,
+                            null,
+                            null,
+                            manager.getClusterId(),
+                            null,
+                            null);
+                    return SchemaChanges.startChange(editor, table, change);
+                }),
+                Thread::startVirtualThread)));
     }
 
     private List<String> queryValues(SimulatedConnection connection, String sql) {

@@ -122,7 +122,9 @@ public final class RowConverter {
             boolean assignedOnce = mapping.sourcePosition() < 0 && mapping.expression() == null;
             row[position] =
                     assignedOnce && previousRow != null ? previousRow[position] : computeValue(mapping, sourceRow, row);
-            if (position == newAutoIncrementPosition) {
+            // The counter is past the number of a copied row, and its lock would serialize all writers of the table.
+            if (position == newAutoIncrementPosition
+                    && (previousRow == null || !Objects.equals(row[position], previousRow[position]))) {
                 row[position] = assignAutoIncrement(transaction, mapping.column(), (Long) row[position]);
             }
         }

@@ -81,6 +81,23 @@ class PendingChangeTest {
     }
 
     @Test
+    void updateOfANumberedRowDoesNotBlockOtherWriters() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t ADD number INT AUTO_INCREMENT UNIQUE");
+        client.execute("UPDATE t SET b = 1");
+        client.execute("BEGIN; UPDATE t SET b = 2 WHERE id = 1");
+
+        database.connect()
+                .execute(
+                        "SET innodb_lock_wait_timeout = 1; UPDATE t SET b = 3 WHERE id = 2; INSERT INTO t VALUES (3, 3, 4)");
+
+        client.execute("COMMIT");
+        assertThat(change.finishChange()).isZero();
+        client.execute("INSERT INTO t (id, b) VALUES (4, 5)");
+        assertThat(client.query("SELECT CONCAT(number, '/', b) FROM t ORDER BY id"))
+                .containsExactly("1/2", "2/3", "3/4", "4/5");
+    }
+
+    @Test
     void cancellationCommitsAlthoughAClientWritesTheIndexDuringEveryAttempt() {
         PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
         change.transactions.executeEdit(editor -> {
