@@ -1,5 +1,6 @@
 package io.blipdb.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.blipdb.sql.type.Collation;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param text in UTF-8, except within binary literals
  * @param database the default database, or empty
  * @param hasRows true if the rows that its commit writes do not follow from the text, and so are logged after it
+ * @param namesDatabase true if {@code database} is instead the one that the statement creates, alters or drops
  */
 public record LoggedStatement(
         byte[] text,
@@ -19,7 +21,8 @@ public record LoggedStatement(
         long epochMicros,
         Collation connectionCollation,
         Collation serverCollation,
-        @Nullable Boolean hasRows) {
+        @Nullable Boolean hasRows,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDatabase) {
     public LoggedStatement withRows() {
         return new LoggedStatement(
                 text,
@@ -30,6 +33,21 @@ public record LoggedStatement(
                 epochMicros,
                 connectionCollation,
                 serverCollation,
+                true,
+                namesDatabase);
+    }
+
+    public LoggedStatement withNamedDatabase(String name) {
+        return new LoggedStatement(
+                text,
+                name,
+                sqlMode,
+                checksForeignKeys,
+                timeZoneId,
+                epochMicros,
+                connectionCollation,
+                serverCollation,
+                hasRows,
                 true);
     }
 }

@@ -1,13 +1,16 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
@@ -42,6 +45,7 @@ final class DatabaseStatements {
                                             statement.ifNotExists() ? "IF NOT EXISTS " : "",
                                             SqlQuoting.quoteIdentifier(name)));
                 }
+                logNamedDatabase(editor, context, name);
             }
             return exists;
         });
@@ -53,8 +57,12 @@ final class DatabaseStatements {
 
     static void alterDatabase(SchemaStatement.AlterDatabase statement, DefinitionContext context) {
         String name = context.authorizeDatabase(statement.name(), Privilege.ALTER);
-        context.executeEdit(editor ->
-                editor.putDatabase(applyOptions(editor.getOriginalCatalog().getDatabase(name), statement.options())));
+        context.executeEdit(editor -> {
+            editor.putDatabase(applyOptions(editor.getOriginalCatalog().getDatabase(name), statement.options()));
+            if (statement.name() != null) {
+                logNamedDatabase(editor, context, name);
+            }
+        });
         context.setAffectedRowCount(1);
     }
 
@@ -77,11 +85,20 @@ final class DatabaseStatements {
             new TableEdits(editor).dropTables(tables, context.hasForeignKeyChecks());
             views.forEach(editor::removeView);
             editor.removeDatabase(name);
+            logNamedDatabase(editor, context, name);
             context.setAffectedRowCount((long) tables.size() + views.size());
             return true;
         });
         if (!existed) {
             context.reportCondition(statement.ifExists(), ErrorCode.DB_DROP_EXISTS, name);
+        }
+    }
+
+    /** A replica's filters test the event's database. Below cluster version 4, not every node can write such an event. */
+    private static void logNamedDatabase(CatalogEditor editor, DefinitionContext context, String name) {
+        LoggedStatement logged = editor.findLoggedStatement();
+        if (logged != null && context.transactions().manager().getClusterVersion() >= VersionRange.VERSION_4) {
+            editor.setLoggedStatement(logged.withNamedDatabase(name));
         }
     }
 

@@ -217,6 +217,7 @@ record DefinitionContext(
                     Temporals.toMicros(session.getStatementTime()),
                     Collation.forName(getVariableText("collation_connection")),
                     getServerCollation(),
+                    null,
                     null));
         }
     }

@@ -191,7 +191,7 @@ public final class EventWriter {
         writeGtid(transactionNumber, true);
         writeQuery(
                 statement.epochMicros() / Temporals.MICROS_PER_SECOND,
-                0,
+                Boolean.TRUE.equals(statement.namesDatabase()) ? SUPPRESS_USE_FLAG : 0,
                 variables.toByteArray(),
                 statement.database().getBytes(UTF_8),
                 statement.text());
