@@ -17,6 +17,6 @@ public interface CommittedWrites {
     /** Reads the value before this transaction, perhaps from the disk. It is undefined within a deleted range. */
     byte @Nullable [] readPreviousValue(int index);
 
-    /** Returns the annotations in the order of their addition. Each access decodes one. */
+    /** Returns the annotations in the order in which their keys were inserted. Each access decodes one. */
     List<Annotation> getAnnotations();
 }

@@ -1,14 +1,20 @@
 package io.blipdb.replication.transaction;
 
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.Annotation;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.commit.AccessSet;
 import io.blipdb.replication.commit.CommitRequest;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link TransactionTable} as a writeset without redundant entries, into one array of the exact size. */
@@ -17,6 +23,7 @@ final class WritesetBuilder {
 
     static CommitRequest.Encoded buildWriteset(long transactionId, @Nullable CommitTag tag, TransactionTable table) {
         List<Write> writes = table.listEffectiveWrites();
+        sortAnnotations(writes, table);
         List<Access> recorded = table.getAccesses();
         List<Access> accesses = new ArrayList<>(recorded.size());
         int entryBytes = 0;
@@ -48,6 +55,37 @@ final class WritesetBuilder {
             encoder.addRead(accesses.get(index));
         }
         return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
+    }
+
+    /** An annotation is added when its row is deleted, but consumers expect such rows in the order of their insertion. */
+    private static void sortAnnotations(List<Write> writes, TransactionTable table) {
+        List<Integer> annotationIndexes = new ArrayList<>();
+        for (int index = 0; index < writes.size(); index++) {
+            if (Keys.getKeyspaceId(writes.get(index).entry().key) == Keys.ANNOTATION_KEYSPACE_ID) {
+                annotationIndexes.add(index);
+            }
+        }
+        if (annotationIndexes.size() > 1) {
+            Iterator<Map.Entry<Integer, Write>> sorted = annotationIndexes.stream()
+                    .map(writes::get)
+                    .map(annotation -> Map.entry(findInsertionIndex(annotation, table), annotation))
+                    .sorted(Map.Entry.comparingByKey())
+                    .toList()
+                    .iterator();
+            annotationIndexes.forEach(index -> writes.set(index, sorted.next().getValue()));
+        }
+    }
+
+    /** Returns the index of the first write of the annotated key since its last deletion, or else that of {@code annotation}. */
+    private static int findInsertionIndex(Write annotation, TransactionTable table) {
+        byte[] key = Annotation.decodeValue(requireNonNull(annotation.value())).key();
+        int index = annotation.index();
+        for (Write write = table.findWrite(key, index);
+                write != null && write.value() != null;
+                write = write.previous()) {
+            index = write.index();
+        }
+        return index;
     }
 
     /** A write of kind WRITE conflicts with everything that a read of its key would. */

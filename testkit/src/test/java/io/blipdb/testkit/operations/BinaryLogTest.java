@@ -193,6 +193,20 @@ class BinaryLogTest {
     }
 
     @Test
+    void rowsThatOneTransactionInsertsAndDeletesAreLoggedInTheOrderOfInsertion() throws Exception {
+        SourceServer replica = startReplica(Product.MYSQL, false);
+        executeScript("""
+                USE shop; CREATE TABLE outbox (id INT PRIMARY KEY, event VARCHAR(20));
+                BEGIN; INSERT INTO outbox VALUES (1, 'opened'), (9, 'draft'); DELETE FROM outbox WHERE id = 1;
+                INSERT INTO outbox VALUES (5, 'paid'), (1, 'shipped'); UPDATE outbox SET event = 'created' WHERE id = 9;
+                DELETE FROM outbox; COMMIT""");
+
+        assertSameRows(replica, "SELECT COUNT(*) FROM shop.outbox");
+        assertThat(runBinlogProgram(0, node, readLogEnd(node).getFirst()))
+                .containsSubsequence("@2='opened'", "@2='created'", "@2='paid'", "@2='shipped'");
+    }
+
+    @Test
     void mySqlReplicaKnowsTheColumnOrderAndDefaultCollationOfItsSource() throws Exception {
         SourceServer replica = startReplica(Product.MYSQL, true);
         executeScript("""
