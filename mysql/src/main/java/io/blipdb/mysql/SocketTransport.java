@@ -7,6 +7,7 @@ import io.blipdb.router.net.SqlSockets;
 import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FrameHandler;
 import io.blipdb.sql.session.Prefetcher;
+import io.blipdb.sql.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -100,7 +101,11 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     @Override
     public void finishRequest(PacketWriter packets, boolean isRefused) {
-        frequentObjects = connection.getOutput().getSession().getFrequentObjects();
+        Session session = connection.getOutput().getSession();
+        frequentObjects = session.getFrequentObjects();
+        if (packets.getSizeBytes() > 0) {
+            session.getDelayedRequestGuard().recordResponse(connection.getBufferedBytes() > 0);
+        }
         sendPackets(packets);
     }
 

@@ -126,13 +126,15 @@ public final class RouterServer implements AutoCloseable {
                 new SplittableRandom());
         coreByEventLoop.put(eventLoop, core);
         eventLoop.scheduleWithFixedDelay(
-                () -> runTick(core), 0, RouterCore.TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+                () -> runTick(eventLoop, core), 0, RouterCore.TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
     }
 
-    /** An exception would cancel all further ticks. */
-    private static void runTick(RouterCore core) {
+    /** An exception would cancel all further ticks. A tick during the shutdown would redial the closed channels. */
+    private static void runTick(EventLoop eventLoop, RouterCore core) {
         try {
-            core.onTick();
+            if (!eventLoop.isShuttingDown()) {
+                core.onTick();
+            }
         } catch (RuntimeException failure) {
             LOG.error("Internal error in a tick of the router", failure);
         }

@@ -62,6 +62,7 @@ public final class Session implements AutoCloseable {
     private final LoginVerifier logins;
     private final PreparedStatements preparedStatements;
     private final WorkerWatchdog watchdog;
+    private final DelayedRequestGuard delayedRequestGuard;
     private final TransactionRecorder recorder = new TransactionRecorder(this);
     private final SessionMigration migration;
 
@@ -98,6 +99,7 @@ public final class Session implements AutoCloseable {
         preparedStatements =
                 new PreparedStatements(engine, client.getEventLoop(), this::getAccount, this::onSettingsChanged);
         watchdog = new WorkerWatchdog(engine.getTransactionManager());
+        delayedRequestGuard = new DelayedRequestGuard(engine.getTransactionManager(), client);
         migration = new SessionMigration(this);
         state = createState();
     }
@@ -185,6 +187,10 @@ public final class Session implements AutoCloseable {
 
     public long getId() {
         return id;
+    }
+
+    public DelayedRequestGuard getDelayedRequestGuard() {
+        return delayedRequestGuard;
     }
 
     public SessionMigration getMigration() {
@@ -336,12 +342,16 @@ public final class Session implements AutoCloseable {
     /** Throws if the open transaction must not commit. Error 1290 rolls it back, as in MySQL. */
     void checkCommit() {
         checkLocksHeld();
+        Transaction transaction = state.getTransaction().findTransaction();
+        if (transaction == null || !transaction.hasWrites()) {
+            return;
+        }
+        delayedRequestGuard.checkRequest();
         if (engine.getGlobalVariables().isEnabled(SystemVariable.READ_ONLY)) {
-            Transaction transaction = state.getTransaction().findTransaction();
             SqlException refusal = PlanPreconditions.findReadOnlyError(
                     getVariables(),
                     getAccount(requireNonNull(engine.getLocalCatalog().findLastLoaded())));
-            if (refusal != null && transaction != null && transaction.hasWrites()) {
+            if (refusal != null) {
                 state.getTransaction().rollback();
                 throw refusal;
             }
@@ -585,7 +595,7 @@ public final class Session implements AutoCloseable {
         state.setDatabase(database);
         frequentObjects = Stream.of(
                         client.listFrequentObjects(),
-                        List.of(this, migration, recorder, logins),
+                        List.of(this, migration, recorder, logins, delayedRequestGuard),
                         state.listFrequentObjects())
                 .flatMap(List::stream)
                 .toArray();

@@ -352,6 +352,9 @@ final class StatementExecution {
             refreshCatalog();
             return Phase.PLAN;
         }
+        if (plan.isDefinition()) {
+            session.getDelayedRequestGuard().checkRequest();
+        }
         if (plan.commitsFirst()) {
             // The recorded transaction has committed, so a conflict of this statement must not replay it.
             session.getRecorder().clear();

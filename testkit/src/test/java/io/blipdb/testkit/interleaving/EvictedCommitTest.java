@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -41,7 +40,6 @@ class EvictedCommitTest {
 
     /** The client sent the insert during the cut and timed out. TCP retransmits it after the node's return. */
     @Test
-    @ExpectedFailure(issue = "delayed_request_commits_after_eviction", message = "the payouts.*Expecting empty but was")
     void requestThatArrivesAfterTheEvictionTakesNoEffect() {
         SimulatedConnection writer = cluster.openConnection(2);
         cluster.executeScript(writer, """

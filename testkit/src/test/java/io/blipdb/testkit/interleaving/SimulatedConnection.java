@@ -133,19 +133,19 @@ final class SimulatedConnection implements Client {
 
     @Override
     public void finishResultSet(boolean hasMoreResults) {
-        response.complete(new Response(0, List.copyOf(rows), 0, describeWarnings()));
+        finishStatement(new Response(0, List.copyOf(rows), 0, describeWarnings()), hasMoreResults);
     }
 
     @Override
     public void finishUpdate(UpdateResult result, boolean hasMoreResults) {
         String summary = "changed " + result.affectedRowCount() + ", found " + result.foundRowCount() + ", "
                 + describeWarnings();
-        response.complete(new Response(0, List.of(), result.insertId(), summary));
+        finishStatement(new Response(0, List.of(), result.insertId(), summary), hasMoreResults);
     }
 
     @Override
     public void finishWithError(SqlException error) {
-        response.complete(Response.ofError(error.getCode().getNumber(), error.getMessage()));
+        finishStatement(Response.ofError(error.getCode().getNumber(), error.getMessage()), false);
     }
 
     @Override
@@ -171,6 +171,13 @@ final class SimulatedConnection implements Client {
             session.close();
             response.complete(Response.ofError(Response.CONNECTION_CLOSED, ""));
         });
+    }
+
+    private void finishStatement(Response result, boolean hasMoreResults) {
+        if (!hasMoreResults) {
+            session.getDelayedRequestGuard().recordResponse(false);
+        }
+        response.complete(result);
     }
 
     private String describeWarnings() {
