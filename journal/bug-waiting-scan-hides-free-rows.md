@@ -8,7 +8,7 @@
 
 **Fix.** From cluster version 4, those reads pass an awaited range beyond the first lock that blocks it. InnoDB's scan would hold the rows before that lock, so they stay unavailable, and the scan advances.
 
-**Remains.** [A waiting table lock](bug-waiting-table-lock-hides-free-rows.md).
+[A waiting table lock](bug-waiting-table-lock-hides-free-rows.md) has a fix of its own.
 
 **Test.** `QueueWorkerLockTest.rowsBeyondTheBlockerOfAWaitingScanAreAvailable`.
 

@@ -1,4 +1,4 @@
-# A waiting table lock hides all free rows from `SKIP LOCKED` (open)
+# A waiting table lock hides all free rows from `SKIP LOCKED`
 
 **Found by** an independent test of the core.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The table lock queues for the whole index, like [a scan](bug-waiting-scan-hides-free-rows.md).
 
-**Open.** The fix for scans leaves it out, since the workers of a queue would starve it. The read would have to wait, which it cannot yet.
+**Fix.** The read passes the waiting table lock if that waits for its transaction anyway. Any other read must not, since the workers of a queue would starve `LOCK TABLES`.
+It waits instead, for a marker key that `LOCK TABLES` locks first, and executes again. Both need cluster version 4.
 
-**Test.** An expected failure in `MissingLockKnownIssuesTest`.
+**Cost.** As in MySQL, such a read waits for as long as `LOCK TABLES` does, and can be part of a deadlock with it.
+
+**Test.** `skipLockedReturnsAFreeRowWhileLockTablesWaits` and `firstSkipLockedReadWaitsForAWaitingTableLock` of `MissingLockKnownIssuesTest`.

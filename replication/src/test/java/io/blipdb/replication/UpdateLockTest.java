@@ -1,6 +1,7 @@
 package io.blipdb.replication;
 
 import static io.blipdb.replication.testing.Rows.TABLE;
+import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.listIds;
 import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
@@ -9,16 +10,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpdateLockTest extends ClusterFixture {
     private static final int BUYER_COUNT = 12;
@@ -95,6 +100,64 @@ class UpdateLockTest extends ClusterFixture {
         assertThat(write).isNotDone();
         cluster.advanceTime(Duration.ofMillis(120));
         assertThat(write).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REPEATABLE_READ, true", "SERIALIZABLE, false"})
+    void skipLockedTakesTheRowOfAPlainReadBelowSerializable(IsolationLevel testedLevel, boolean expectsLock) {
+        level = testedLevel;
+        beginReaderWithUpdateLock();
+
+        executeOn(2, worker -> assertThat(tryLockCounter(worker)).isEqualTo(expectsLock));
+    }
+
+    @Test
+    void skipLockedOmitsTheRowOnceItsReaderHasWrittenIt() {
+        level = IsolationLevel.REPEATABLE_READ;
+        Transaction reader = beginReaderWithUpdateLock();
+        reader.setStatementKind(StatementKind.WRITE);
+        cluster.executeStatement(reader, _ -> writeCounter(reader, 0));
+
+        executeOn(2, worker -> assertThat(tryLockCounter(worker)).isFalse());
+        assertCommits(reader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateLockClosesNoCycleAtRepeatableRead(boolean readerWaitsFirst) {
+        level = IsolationLevel.REPEATABLE_READ;
+        Transaction reader = beginReaderWithUpdateLock();
+        Transaction writer = executeOn(2, transaction -> lockRow(transaction, 2));
+        List<Supplier<CompletableFuture<Void>>> statements = List.of(
+                () -> cluster.startStatement(reader, _ -> lockRow(reader, 2)),
+                () -> cluster.startStatement(writer, _ -> lockRow(writer, 1)));
+        List<CompletableFuture<Void>> results = new ArrayList<>();
+        for (var statement : readerWaitsFirst ? statements : statements.reversed()) {
+            results.add(statement.get());
+            cluster.getScheduler().runUntilIdle();
+        }
+
+        assertThat(results.get(readerWaitsFirst ? 1 : 0)).isCompleted();
+        assertCommits(writer);
+        assertThat(results).map(cluster::awaitFailure).containsOnlyNulls();
+    }
+
+    private Transaction beginReaderWithUpdateLock() {
+        trainPredictor(this::readCounter, this::writeCounter);
+        long waitCount = cluster.sumCounter("update_lock_waits");
+        Transaction reader = createBuyer(1);
+        cluster.executeStatement(reader, this::readCounter);
+        assertThat(cluster.sumCounter("update_lock_waits")).isGreaterThan(waitCount);
+        return reader;
+    }
+
+    private static boolean tryLockCounter(Transaction transaction) {
+        return transaction.lockRow(createKey(1), LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED);
+    }
+
+    private static void lockRow(Transaction transaction, int id) {
+        assertThat(transaction.lockRow(createKey(id), LockMode.EXCLUSIVE, LockWaitPolicy.WAIT))
+                .isTrue();
     }
 
     private long readCounter(Transaction transaction) {

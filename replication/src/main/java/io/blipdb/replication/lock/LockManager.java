@@ -241,6 +241,11 @@ public final class LockManager {
         return table.hasConflictingHolder(owner.id, access);
     }
 
+    /** Returns whether {@code key} is unavailable because of a table lock that another transaction holds or awaits. */
+    public boolean hasBlockingTableLock(LockOwner owner, Access key) {
+        return table.hasBlockingTableLock(owner.id, key);
+    }
+
     public boolean mayHaveLockInKeyspace(int keyspaceId) {
         return table.mayHaveLockInKeyspace(keyspaceId);
     }

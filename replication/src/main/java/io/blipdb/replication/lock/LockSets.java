@@ -122,6 +122,7 @@ public final class LockSets {
                         : Arrays.compareUnsigned(accessEnd, end) <= 0;
         return contains
                 && RowLockMode.of(lock).includes(RowLockMode.of(access))
+                && (!PreemptibleLocks.isPreemptible(lock) || PreemptibleLocks.isPreemptible(access))
                 && (InsertLocks.isInsertLock(lock) || !InsertLocks.isInsertLock(access));
     }
 

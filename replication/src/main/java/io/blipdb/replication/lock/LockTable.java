@@ -124,7 +124,7 @@ final class LockTable {
 
     /**
      * Like {@link #hasConflict} with waiters, for a request that cannot wait. From cluster version 4, a scan that awaits its
-     * range counts only up to the first lock that blocks it, where InnoDB would have stopped.
+     * range counts only up to the first lock that blocks it, where InnoDB would have stopped. Preemptible locks do not count.
      */
     boolean isUnavailable(long transactionId, Access access) {
         RowLockMode mode = RowLockMode.of(access);
@@ -132,7 +132,32 @@ final class LockTable {
                 access,
                 lock -> lock.holder.transactionId != transactionId
                         && !lock.mode.isCompatibleWith(mode)
-                        && (lock.isGranted || !isScanBlockedBefore(lock, access.key())));
+                        && !PreemptibleLocks.isPreemptible(lock.access)
+                        && (lock.isGranted || !isScanBlockedBefore(lock, access.key()))
+                        && !passesTableLock(transactionId, lock));
+    }
+
+    /** Returns whether {@code access} is unavailable because of a table lock that another transaction holds or awaits. */
+    boolean hasBlockingTableLock(long transactionId, Access access) {
+        RowLockMode mode = RowLockMode.of(access);
+        return queues.hasLock(
+                access,
+                lock -> lock.holder.transactionId != transactionId
+                        && LockSets.isTableLock(lock.access)
+                        && !lock.mode.isCompatibleWith(mode)
+                        && !passesTableLock(transactionId, lock));
+    }
+
+    /** A table lock that waits for the transaction anyway is not starved by its further locks. */
+    private boolean passesTableLock(long transactionId, Lock lock) {
+        if (clusterVersion < VersionRange.VERSION_4 || lock.isGranted || !LockSets.isTableLock(lock.access)) {
+            return false;
+        }
+        LockHolder holder = holders.findHolder(transactionId);
+        int keyspaceId = Keys.getKeyspaceId(lock.access.key());
+        return holder != null
+                && holder.grantedLocks.stream()
+                        .anyMatch(held -> Keys.getKeyspaceId(held.access.key()) == keyspaceId && lock.waitsFor(held));
     }
 
     private boolean isScanBlockedBefore(Lock awaited, byte[] key) {
@@ -346,6 +371,7 @@ final class LockTable {
             if (!tryAcquireLock(holder, locks.get(index), false) && !enqueueLock(holder, locks.get(index))) {
                 setRemainingLocks(holder, locks.subList(index + 1, locks.size()));
                 releaseProvisionalLocks(holder, provisionalLocks, locks.subList(0, index));
+                releasePreemptibleLock(holder);
                 if (isDeadlocked(holder)) {
                     cancelWait(holder);
                     listener.onEvent(
@@ -366,6 +392,23 @@ final class LockTable {
             removeHolder(holder);
         }
         listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
+    }
+
+    /** A transaction requests such a lock only as its first. */
+    private void releasePreemptibleLock(LockHolder holder) {
+        if (!holder.grantedLocks.isEmpty() && PreemptibleLocks.isPreemptible(holder.grantedLocks.getFirst().access)) {
+            removeLock(holder.grantedLocks.removeFirst());
+        }
+    }
+
+    /** Releases the preemptible locks of other transactions on {@code access}, unless it is unavailable anyway. */
+    private void preemptLocks(LockHolder holder, Access access) {
+        if (queues.mayHaveLock(access) && !isUnavailable(holder.transactionId, access)) {
+            listKeyLocks(
+                            List.of(access),
+                            lock -> !lock.holder.equals(holder) && PreemptibleLocks.isPreemptible(lock.access))
+                    .forEach(lock -> releasePreemptibleLock(lock.holder));
+        }
     }
 
     /** Releases those of {@code provisionalLocks} that cover none of {@code keptLocks}. */
@@ -481,6 +524,9 @@ final class LockTable {
         for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
             Access access = request.locks().get(index);
             queues.prepareSearch(access);
+            if (passesScans) {
+                preemptLocks(holder, access);
+            }
             if (hasConflict(holder.transactionId, access, false) || changedSince.test(access, request.sinceSeqno())) {
                 continue;
             }

@@ -21,6 +21,14 @@ public final class ReservationLocks {
         return RowLockMode.INCREMENT.createLock(key, null);
     }
 
+    /**
+     * Returns the lock that precedes a table lock on {@code keyspaceId}. Others can wait for it without waiting for the holders
+     * of rows. It is not among the reservations of a counter, since no row has the key of its prefix.
+     */
+    public static Access createTableMarker(int keyspaceId) {
+        return RowLockMode.INCREMENT.createLock(encodePrefix(Keys.getKeyspaceStart(keyspaceId)), null);
+    }
+
     /** Returns a range that conflicts with every reservation of {@code counterKey}. */
     static Access createSearchRange(byte[] counterKey) {
         byte[] prefix = encodePrefix(counterKey);

@@ -356,9 +356,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
-        Access range = LockSets.createTableLock(
-                ReadKinds.getLockingKind(mode), Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId));
-        getData().getLocks().claimRead(range, LockWaitPolicy.WAIT);
+        getData().getLocks().claimKeyspace(keyspaceId, ReadKinds.getLockingKind(mode));
     }
 
     @Override
@@ -706,7 +704,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     private TransactionData getData() {
         if (data == null) {
-            data = new TransactionData(services, settings, snapshot);
+            data = new TransactionData(services, settings, snapshot, isolationLevel);
             data.getUpdateLocks().setEnabled(updateLocksAllowed);
         }
         return data;

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
@@ -44,12 +45,16 @@ final class TransactionData implements TransactionLocks.Statement {
     /** Null unless the current statement has deleted a row. */
     private @Nullable DeletionWait deletionWait;
 
-    TransactionData(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
+    TransactionData(
+            TransactionServices services,
+            TransactionSettings settings,
+            TransactionSnapshot snapshot,
+            IsolationLevel isolationLevel) {
         this.services = services;
         this.settings = settings;
         this.snapshot = snapshot;
         this.locks = new TransactionLocks(services, settings, snapshot, this);
-        this.updateLocks = new UpdateLocks(services, locks);
+        this.updateLocks = new UpdateLocks(services, locks, isolationLevel != IsolationLevel.SERIALIZABLE);
     }
 
     TransactionLocks getLocks() {

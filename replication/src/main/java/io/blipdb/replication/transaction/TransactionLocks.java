@@ -25,6 +25,7 @@ import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.PreemptibleLocks;
 import io.blipdb.replication.lock.ReferenceLocks;
 import io.blipdb.replication.lock.ReservationLocks;
 import io.blipdb.replication.metrics.Counter;
@@ -210,6 +211,16 @@ final class TransactionLocks {
         return isClaimed || policy == LockWaitPolicy.NOWAIT;
     }
 
+    /** Claims the table lock of {@code keyspaceId}, and the marker on which SKIP LOCKED waits for it. */
+    void claimKeyspace(int keyspaceId, AccessKind kind) {
+        if (hasInsertLocks()) {
+            claims.addRead(ReservationLocks.createTableMarker(keyspaceId));
+        }
+        claimRead(
+                LockSets.createTableLock(kind, Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId)),
+                LockWaitPolicy.WAIT);
+    }
+
     /**
      * Returns the lock of the locking {@code read}. The lock of a written row was chosen by its write. A replay holds its parent
      * locks already.
@@ -337,8 +348,33 @@ final class TransactionLocks {
         return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
     }
 
-    /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
+    /** Returns whether SKIP LOCKED can lock {@code access}. As in MySQL, it waits for a table lock instead of skipping all rows. */
     Availability getAvailability(Access access) {
+        Availability availability = getCurrentAvailability(access);
+        if (availability != Availability.UNAVAILABLE
+                || settings.ignoresOpenInserts()
+                || !manager.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
+            return availability;
+        }
+        LockOwner owner = settings.getLockOwner();
+        Access marker =
+                InsertLocks.createWaitOnlyLock(ReservationLocks.createTableMarker(Keys.getKeyspaceId(access.key()))
+                        .key());
+        CompletableFuture<@Nullable Void> wait = manager.hasConflictingHolder(owner, marker)
+                        && manager.hasBlockingTableLock(owner, access)
+                ? manager.acquireLocks(
+                        owner, List.of(marker), List.of(), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos())
+                : null;
+        if (wait == null) {
+            return availability;
+        }
+        deniedLocks = null;
+        awaitOrRestart(snapshot.recordBarrier(wait));
+        return getCurrentAvailability(access);
+    }
+
+    /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
+    private Availability getCurrentAvailability(Access access) {
         if ((deniedLocks != null && deniedLocks.contains(access))
                 || !listFormerConflicts(access).isEmpty()
                 || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
@@ -356,13 +392,15 @@ final class TransactionLocks {
     }
 
     /** See {@link UpdateLocks}. A transaction that has passed a queue, or asked before, takes none. */
-    void acquireUpdateLock(byte[] key, Access read) {
+    void acquireUpdateLock(byte[] key, Access read, boolean isPreemptible) {
         if (!restartAllowed) {
             return;
         }
         LockOwner owner = settings.getLockOwner();
         if (!owner.hasSentCommand()) {
-            updateLock = Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
+            updateLock = isPreemptible && hasInsertLocks()
+                    ? PreemptibleLocks.createLock(key)
+                    : Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
             List<Access> locks = List.of(updateLock);
             long timeoutNanos = Math.min(MAX_UPDATE_LOCK_WAIT_NANOS, settings.getLockWaitTimeoutNanos());
             CompletableFuture<@Nullable Void> wait =

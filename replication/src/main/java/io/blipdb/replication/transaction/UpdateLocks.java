@@ -24,13 +24,18 @@ final class UpdateLocks {
     private final UpdatePredictor predictor;
     private final TransactionLocks locks;
     private final List<Access> contendedReads = new ArrayList<>(0);
+
+    /** Below SERIALIZABLE a plain read locks nothing in InnoDB, so its lock must not hide a row or close a cycle. */
+    private final boolean isPreemptible;
+
     private boolean enabled;
 
-    UpdateLocks(TransactionServices services, TransactionLocks locks) {
+    UpdateLocks(TransactionServices services, TransactionLocks locks, boolean isPreemptible) {
         this.services = services;
         this.contention = services.contention();
         this.predictor = services.predictor();
         this.locks = locks;
+        this.isPreemptible = isPreemptible;
     }
 
     void setEnabled(boolean enabled) {
@@ -99,7 +104,7 @@ final class UpdateLocks {
 
     private void lockKey(byte[] key, Access read) {
         try {
-            locks.acquireUpdateLock(key, read);
+            locks.acquireUpdateLock(key, read, isPreemptible);
         } catch (RestartStatementException wait) {
             services.counters().increment(Counter.UPDATE_LOCK_WAITS);
             throw new RestartStatementException(wait.getReadyFuture().<@Nullable Void>handle((_, failure) -> {

@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -36,7 +35,6 @@ class ContentionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "update_lock_fails_other_statements", message = "the free rows.*\\[\"1\"\\]")
     void plainReadAtRepeatableReadHidesNoRow() {
         assertPlainReadHidesNoRow("REPEATABLE-READ");
     }

@@ -3,12 +3,15 @@ package io.blipdb.testkit.interleaving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rows that a statement locks on MySQL 8.4, and that it misses or leaves unlocked here. */
 @Timeout(300)
@@ -56,7 +59,6 @@ class MissingLockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "waiting_table_lock_hides_free_rows", message = "the free rows.*\\[\\]")
     void skipLockedReturnsAFreeRowWhileLockTablesWaits() {
         cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
         cluster.executeScript(second, "BEGIN; SELECT id FROM event WHERE id = 3 FOR UPDATE");
@@ -73,5 +75,34 @@ class MissingLockKnownIssuesTest {
         assertThat(cluster.awaitResult(tableLock).errorNumber()).isZero();
 
         assertThat(freeRows).as("the free rows").containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READ, 0", "READ, 1", "WRITE, 0", "WRITE, 1"})
+    void firstSkipLockedReadWaitsForAWaitingTableLock(String lockType, int autocommit) {
+        cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50, autocommit = " + autocommit);
+        SimulatedConnection locker = cluster.openConnection(2);
+        CompletableFuture<Response> tableLock = locker.submitStatement("LOCK TABLES shop.event " + lockType);
+        awaitLockWaits(1);
+        CompletableFuture<Response> read = second.submitStatement("SELECT id FROM event FOR UPDATE SKIP LOCKED");
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+        assertThat(read).isNotDone();
+
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(tableLock).errorNumber()).isZero();
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+        assertThat(read).isNotDone();
+        cluster.executeScript(locker, "UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("1", "2");
+    }
+
+    private void awaitLockWaits(int waitCount) {
+        assertThat(cluster.waitUntil(() -> cluster.getTransactionManager(1)
+                                .listLockWaits(waitCount)
+                                .size()
+                        == waitCount))
+                .isTrue();
     }
 }
