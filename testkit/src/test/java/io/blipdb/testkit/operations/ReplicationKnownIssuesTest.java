@@ -21,6 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which replication from or to a real server stops at valid input. */
 class ReplicationKnownIssuesTest {
+    private static final String SEATS_WITH_KEYS = """
+            CREATE TABLE event (id INT PRIMARY KEY);
+            CREATE TABLE seat (event_id INT, section INT, number INT, UNIQUE (section, number),
+                CONSTRAINT owner FOREIGN KEY (event_id) REFERENCES event (id));
+            """;
+
     @TempDir
     Path directory;
 
@@ -132,6 +138,29 @@ class ReplicationKnownIssuesTest {
             message = "the replica's error.*(Invalid use of NULL|can't have a default value|SQL syntax)")
     void replicaAppliesAnAcceptedDefinition(String sql) throws Exception {
         assertReplicaApplies("CREATE TABLE seat (id INT PRIMARY KEY); INSERT INTO seat VALUES (1); " + sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seat DROP FOREIGN KEY owner, ADD CONSTRAINT owner FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE",
+                "CREATE TABLE sale (id INT PRIMARY KEY, code INT UNIQUE) PARTITION BY HASH (id) PARTITIONS 2",
+                "CREATE TABLE sale (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2; ALTER TABLE sale ADD FOREIGN KEY (id) REFERENCES event (id)"
+            })
+    @ExpectedFailure(
+            issue = "replica_stops_at_key_definitions",
+            message = "the replica's error.*(Duplicate foreign key constraint name|partitioning)")
+    void mySqlReplicaAppliesAKeyDefinition(String sql) throws Exception {
+        assertReplicaApplies(SEATS_WITH_KEYS + sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE event, seat", "ALTER TABLE seat DROP COLUMN number"})
+    @ExpectedFailure(
+            issue = "replica_stops_at_key_definitions",
+            message = "the replica's error.*(Cannot delete or update a parent row|Key column 'number' doesn't exist)")
+    void mariaDbReplicaAppliesAKeyDefinition(String sql) throws Exception {
+        assertReplicaApplies(Product.MARIADB, SEATS_WITH_KEYS + sql);
     }
 
     @Test
