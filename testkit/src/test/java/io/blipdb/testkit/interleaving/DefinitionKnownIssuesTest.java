@@ -3,6 +3,8 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -16,6 +18,7 @@ import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -69,6 +72,31 @@ class DefinitionKnownIssuesTest {
         Response insert = cluster.awaitResult(inserter.submitStatement("INSERT INTO shop.sale VALUES (3)"));
 
         assertThat(insert.errorNumber()).as("the second insert").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "ddl_behind_schema_change_ignores_timeout",
+            message = "the error of the waiting statement.*but was: 1317")
+    void statementBehindASchemaChangeTimesOut() {
+        SimulatedConnection waiter = cluster.openConnection(0);
+        String connectionId = queryValues(waiter, "SELECT CONNECTION_ID()").getFirst();
+        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY); INSERT INTO shop.sale VALUES (1)");
+        startPausedChange("ALTER TABLE shop.sale MODIFY id DECIMAL(10)");
+        cluster.executeStatement(waiter, "SET lock_wait_timeout = 1");
+
+        CompletableFuture<Response> change = waiter.submitStatement("ALTER TABLE shop.sale ADD note INT");
+        // The statement polls in real time. KILL QUERY ends its wait if lock_wait_timeout has not.
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!change.isDone() && stopwatch.elapsed().toSeconds() < 10) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            cluster.runUntil(change::isDone, Duration.ofMillis(20));
+        }
+        cluster.executeStatement(holder, "KILL QUERY " + connectionId);
+
+        assertThat(cluster.awaitResult(change).errorNumber())
+                .as("the error of the waiting statement")
+                .isEqualTo(1205);
     }
 
     /** Records {@code sql} as a pending change that no node executes. */
