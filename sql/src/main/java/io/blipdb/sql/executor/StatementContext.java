@@ -82,6 +82,11 @@ public interface StatementContext extends EvaluationContext {
     /** Makes invalid data a warning for the rest of this execution, as IGNORE does. */
     void disableStrictMode();
 
+    /** Returns whether {@link #disableStrictMode} has been called in this execution. */
+    default boolean isStrictModeDisabled() {
+        return false;
+    }
+
     /** Returns the number of notes and warnings of this execution. */
     long getWarningCount();
 

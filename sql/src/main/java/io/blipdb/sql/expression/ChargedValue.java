@@ -14,6 +14,7 @@ public record ChargedValue(Expression source, Object producer) implements Evalua
         if (Coercions.isLeaf(source)
                 || source instanceof CaseSelection
                 || source instanceof TemporalText
+                || source instanceof MemberText
                 || !(type.isString() || type.kind() == TypeKind.JSON)) {
             return source;
         }

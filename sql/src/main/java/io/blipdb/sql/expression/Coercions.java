@@ -92,6 +92,13 @@ public final class Coercions {
         return operand.type().family() == target.family() ? operand : coerceTo(operand, target);
     }
 
+    /** Converts an ENUM or SET to VARCHAR, so that it is no longer sorted or read as a number by its members. */
+    public static Expression convertMembersToText(Expression operand) {
+        return operand.type().hasMembers()
+                ? coerceTo(operand, CommonTypes.unify(SqlType.NULL, operand.type()))
+                : operand;
+    }
+
     /** Rounds away the digits that a computed DECIMAL carries beyond its type, before it is grouped or buffered. */
     public static Expression materialize(Expression expression) {
         return isLeaf(expression) ? expression : roundToScale(expression);

@@ -6,6 +6,7 @@ import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.FractionScales;
+import io.blipdb.sql.expression.MemberText;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.TemporalText;
@@ -19,6 +20,7 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +45,9 @@ public final class ControlFlowFunctions {
         registry.define(
                 "any_value",
                 1,
-                call -> Coercions.coerceTo(call.get(0), call.getType(0).withoutTruthMarker()));
+                call -> call.getType(0).hasMembers() && !Version3Rules.keepsEarlierBinding()
+                        ? new MemberText(Coercions.convertMembersToText(call.get(0)))
+                        : Coercions.coerceTo(call.get(0), call.getType(0).withoutTruthMarker()));
         registry.define("greatest", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, 1));
         registry.define("least", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, -1));
         registry.define("interval", 2, FunctionRegistry.UNLIMITED, ControlFlowFunctions::bindInterval);

@@ -83,6 +83,7 @@ final class ExecutionContext implements CommandContext {
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
+    private boolean isStrictModeDisabled;
     private boolean isRepeatable = true;
     private boolean isDisconnectRequested;
 
@@ -115,6 +116,7 @@ final class ExecutionContext implements CommandContext {
         parameters = planParameters;
         transaction = planTransaction;
         isStrict = plan.strict();
+        isStrictModeDisabled = false;
         assignedInsertId = 0;
         generatedId = 0;
         executionCache = null;
@@ -264,6 +266,12 @@ final class ExecutionContext implements CommandContext {
     @Override
     public void disableStrictMode() {
         isStrict = false;
+        isStrictModeDisabled = true;
+    }
+
+    @Override
+    public boolean isStrictModeDisabled() {
+        return isStrictModeDisabled;
     }
 
     @Override

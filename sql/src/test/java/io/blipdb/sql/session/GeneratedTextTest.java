@@ -131,6 +131,7 @@ class GeneratedTextTest {
                 "LENGTH(CAST(IF(id, id, price) AS CHAR))|4",
                 "IFNULL(MINUTE(hold), 9)|9",
                 "ISNULL(DATE(sold_at))|0",
+                "ISNULL(JSON_VALUE(JSON_QUOTE(CONCAT(id, '.5')), '$' RETURNING SIGNED))|0",
                 "ISNULL(DATE(CONCAT('20260102T03040', id, 'Z')))|0",
                 "HOUR(CONCAT('20260102T0', id, '0405'))|838",
                 "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id|0",

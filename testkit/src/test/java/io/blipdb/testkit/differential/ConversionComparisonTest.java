@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the conversion of text and parameters to dates, times and members with a real MySQL 8.4. */
@@ -141,6 +142,64 @@ class ConversionComparisonTest {
                 CREATE TABLE seat (note TEXT CHARACTER SET utf8mb4);
                 INSERT INTO seat VALUES ('a');
                 UPDATE seat SET note = CONCAT_WS(%s, note, note)""".formatted(separator));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM customer WHERE (SELECT blocked FROM other WHERE other.id = customer.id) = 1; SELECT id FROM customer",
+                "SELECT id FROM customer ORDER BY (SELECT vat FROM other WHERE other.id = customer.id)",
+                "SELECT (SELECT vat, id FROM other WHERE id = 1) = (7, 1)",
+                "SELECT (SELECT vat) + 0 FROM customer ORDER BY id",
+                "SELECT ANY_VALUE(vat) + 0 FROM customer GROUP BY id ORDER BY id",
+                "SELECT CAST(ANY_VALUE(vat) AS JSON) FROM customer ORDER BY id",
+                "SELECT FIRST_VALUE(vat) OVER (ORDER BY id) + 0 FROM customer",
+                "WITH RECURSIVE r AS (SELECT id, vat FROM other UNION ALL SELECT 3, 'x' FROM r WHERE id = 2) SELECT SUM(vat) FROM r"
+            })
+    void memberOfASubqueryOrFunctionIsText(String statement) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (id INT PRIMARY KEY, blocked ENUM('0', '1'), vat SET('7', '19'));
+                INSERT INTO customer VALUES (1, '0', '7'), (2, '1', '19');
+                CREATE TABLE other AS SELECT * FROM customer;
+                """ + statement);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "NULL|'name'",
+                "NULL|NULL",
+                "0.00|25",
+                "0.00|1.005",
+                "'0'|100",
+                "CAST(0 AS UNSIGNED)|-1",
+                "?|'name'"
+            })
+    void valueOfARecursiveStepMustFitItsColumn(String anchor, String step) throws Exception {
+        servers.assertSameResult("""
+                SET @value = NULL;
+                PREPARE query FROM "WITH RECURSIVE r (n, v) AS (SELECT 1, %s UNION ALL SELECT 2, %s FROM r WHERE n = 1) SELECT v FROM r";
+                EXECUTE query %s""".formatted(anchor, step, anchor.equals("?") ? "USING @value" : ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.5", "12 ", "1e2", " +12"})
+    void jsonStringIsAnIntegerOnlyIfItHasNoOtherCharacter(String text) throws Exception {
+        String table = "JSON_TABLE('\"%s\"', '$' COLUMNS (n INT PATH '$' %s)) j";
+        servers.assertSameResult("SELECT n FROM " + table.formatted(text, ""));
+        servers.assertSameResult("SELECT n FROM " + table.formatted(text, "ERROR ON ERROR"));
+        servers.assertSameResult("SELECT JSON_VALUE('\"%s\"', '$' RETURNING SIGNED)".formatted(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUE", "(state, version) = (1, 0)", "(state, version) > (1, 0)"})
+    void incrementAcceptsARowComparison(String condition) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT PRIMARY KEY, state INT, version INT, CHECK ((state, version) <> (0, 0)));
+                INSERT INTO sale VALUES (1, 1, 0);
+                UPDATE sale SET version = version + 1 WHERE id = 1 AND\s""" + condition);
     }
 
     private static void assertSameParameterResult(String expression, String value) throws Exception {

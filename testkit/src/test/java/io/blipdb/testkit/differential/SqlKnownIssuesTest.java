@@ -101,6 +101,25 @@ class SqlKnownIssuesTest {
                 SELECT %s FROM seat WHERE kind = '1'""".formatted(item));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"0 UNION ALL SELECT 2, 1 / 0", "NULL UNION ALL SELECT 2, ''", "1e0 UNION ALL SELECT 2, n / 3"})
+    @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: (error 1365|\\[.*), BlipDB: \\[")
+    void recursiveStepHasTheValueOfMySql(String operands) throws Exception {
+        servers.assertSameResult(
+                "WITH RECURSIVE r (n, v) AS (SELECT 1, %s FROM r WHERE n = 1) SELECT v FROM r".formatted(operands));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT vat FROM sale UNION ALL SELECT NULL", "SELECT MAX(vat) AS vat FROM sale"})
+    @ExpectedFailure(issue = "derived_member_is_text", message = "MySQL: \\[1(.0)?], BlipDB: \\[7(.0)?]")
+    void memberOfADerivedTableKeepsItsNumber(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (vat ENUM('7', '19'));
+                INSERT INTO sale VALUES ('7');
+                SELECT vat + 0 FROM (%s) d WHERE vat IS NOT NULL""".formatted(query));
+    }
+
     @Test
     @ExpectedFailure(issue = "optional_filter_gives_warning", message = "MySQL: \\[0], BlipDB: \\[[1-9]")
     void operandThatNoRowEvaluatesGivesNoWarning() throws Exception {

@@ -59,7 +59,10 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
                     return assigner.assign(bytes, SqlType.LONGBLOB, 1, context);
                 }
                 return assigner.assignJsonScalar(removeZoneDesignator(match), context);
-            } catch (SqlException _) {
+            } catch (SqlException error) {
+                if (onError == null && error.getCode() == ErrorCode.INVALID_JSON_VALUE_FOR_CAST) {
+                    throw error;
+                }
                 return assignDefault(onError, ErrorCode.JT_VALUE_OUT_OF_RANGE, context);
             }
         }

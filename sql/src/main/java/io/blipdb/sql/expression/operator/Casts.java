@@ -12,6 +12,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
+import io.blipdb.sql.expression.MemberText;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.TimeWithDateText;
@@ -98,6 +99,7 @@ public final class Casts {
                 derivation.apply(
                         operand.type().family() == TypeFamily.STRING
                                         && !operand.type().hasMembers()
+                                        && !(operand instanceof MemberText)
                                 ? JsonOperands.asDocument(operand, 1, "cast_as_json")
                                 : JsonOperands.asScalar(operand),
                         (document, _) -> document);

@@ -1,19 +1,24 @@
 package io.blipdb.sql.planner.query;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Concatenation;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RecursiveUnion;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.parser.tree.With;
 import io.blipdb.sql.planner.optimizer.ComputedRelation;
@@ -24,7 +29,9 @@ import io.blipdb.sql.planner.optimizer.QueryBlock;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.SetRelation;
+import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +48,7 @@ final class CommonTableBinder {
                             .getSystemVariable(VariableScope.SESSION, "cte_max_recursion_depth")
                             .value());
     private static final double ROWS_PER_ITERATION = 2;
+    private static final int PLACEHOLDER_LENGTH = 16_383;
 
     private final QueryBinder queries;
     private final With.CommonTable definition;
@@ -116,10 +124,8 @@ final class CommonTableBinder {
                 return anchors.size() == 1 ? anchors.getFirst() : uniteAnchors(chain.distinctCount());
             }
             SetRelation result = uniteAnchors(hasDistinctSteps() ? 0 : chain.distinctCount());
-            List<RelationColumn> columns = result.getColumns().stream()
-                    .map(column -> column.copyAsNullable(column.slot()))
-                    .toList();
-            return new ComputedRelation(columns, ComputedRelation.UNKNOWN_ROW_COUNT, () -> buildUnion(result));
+            List<RelationColumn> columns = resolveColumns(result);
+            return new ComputedRelation(columns, ComputedRelation.UNKNOWN_ROW_COUNT, () -> buildUnion(result, columns));
         }
 
         Relation bindSelfReference() {
@@ -136,7 +142,7 @@ final class CommonTableBinder {
             }
             operandRecurses = true;
             queries.markDependencies(enclosingScope, Dependencies.NONE);
-            List<RelationColumn> columns = uniteAnchors(0).getColumns().stream()
+            List<RelationColumn> columns = resolveColumns(uniteAnchors(0)).stream()
                     .map(column -> column.copyAsNullable(state.allocateSlot()))
                     .toList();
             FrameSlots slots = FrameSlots.ofColumns(Lists.transform(columns, RelationColumn::toValue));
@@ -153,14 +159,44 @@ final class CommonTableBinder {
             return new SetRelation(state, QueryBody.SetOperator.UNION, anchors, distinctCount);
         }
 
-        private RowSource buildUnion(SetRelation result) {
+        /** Returns the nullable columns of the table, in the slots of {@code anchorUnion}. An ENUM, a SET and a NULL placeholder are text. */
+        private List<RelationColumn> resolveColumns(SetRelation anchorUnion) {
+            SqlType textType =
+                    SqlType.ofVarchar(PLACEHOLDER_LENGTH, state.getContext().getConnectionCollation());
+            List<RelationColumn> columns = new ArrayList<>();
+            for (RelationColumn column : anchorUnion.getColumns()) {
+                SqlType type = column.description().type();
+                if (type.hasMembers()) {
+                    type = CommonTypes.unify(SqlType.NULL, type);
+                }
+                String name = column.description().name();
+                columns.add(
+                        type.kind() == TypeKind.NULL && hasAnchorPlaceholder(columns.size())
+                                ? new RelationColumn(
+                                        new ResultColumn(name, textType), column.slot(), Coercibility.LITERAL)
+                                : new RelationColumn(
+                                        new ResultColumn(name, type), column.slot(), column.coercibility()));
+            }
+            return columns;
+        }
+
+        private boolean hasAnchorPlaceholder(int position) {
+            return chain.operands().subList(0, anchors.size()).stream()
+                    .anyMatch(anchor -> anchor instanceof QueryBody.Select select
+                            && Iterables.get(select.items(), position, null) instanceof SelectItem.SingleColumn item
+                            && item.expression() instanceof ExpressionNode.Parameter parameter
+                            && parameter.isPlaceholder());
+        }
+
+        private RowSource buildUnion(SetRelation result, List<RelationColumn> columns) {
+            List<RowValue> values =
+                    columns.stream().map(RelationColumn::toValue).toList();
             return new RecursiveUnion(
                     result.planAccess(List.of()).buildSource(),
-                    new Concatenation(steps.stream()
-                            .map(step -> buildStep(step, result.getColumns()))
-                            .toList()),
-                    FrameSlots.ofColumns(result.getValues()),
-                    hasDistinctSteps() ? new HashKey(result.getValues()) : null,
+                    new Concatenation(
+                            steps.stream().map(step -> buildStep(step, columns)).toList()),
+                    FrameSlots.ofColumns(values),
+                    hasDistinctSteps() ? new HashKey(values) : null,
                     MAXIMUM_DEPTH,
                     stateSlot);
         }

@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.Expression;
@@ -124,15 +125,17 @@ final class SubqueryBinder {
         return jsonTextQueries.contains(query);
     }
 
-    /** Only a subquery without tables keeps a truth value, which in JSON is a boolean. */
+    /** Only a subquery without tables keeps an ENUM or SET, or a truth value, which in JSON is a boolean. */
     private Expression bindScalar(Query query) {
         SubqueryPlanner planner = bindQuery(query);
         Expression value = planner.planValues(1).getFirst();
-        return planner.getFirstColumnType().equals(SqlType.PREDICATE)
-                        && query.body() instanceof QueryBody.Select select
-                        && select.from().isEmpty()
-                ? Derivation.of(SqlType.PREDICATE).build(List.of(value), value::evaluate)
-                : value;
+        if (!(query.body() instanceof QueryBody.Select select && select.from().isEmpty())) {
+            return Coercions.convertMembersToText(value);
+        }
+        if (planner.getFirstColumnType().equals(SqlType.PREDICATE)) {
+            return Derivation.of(SqlType.PREDICATE).build(List.of(value), value::evaluate);
+        }
+        return select.where() == null && select.having() == null ? value : Coercions.convertMembersToText(value);
     }
 
     private Expression bindQuantifiedComparison(ExpressionNode.QuantifiedComparison comparison) {
@@ -192,7 +195,9 @@ final class SubqueryBinder {
     private List<Expression> bindRow(ExpressionNode node) {
         if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
             SubqueryPlanner planner = bindQuery(query);
-            return planner.planValues(planner.getColumnCount());
+            return planner.planValues(planner.getColumnCount()).stream()
+                    .map(Coercions::convertMembersToText)
+                    .toList();
         }
         return ConditionBinder.getElements(node).stream()
                 .map(scope::bindExpression)

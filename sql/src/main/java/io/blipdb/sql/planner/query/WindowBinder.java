@@ -181,7 +181,8 @@ final class WindowBinder {
 
     private static TypedFunction createValueFunction(
             Expression value, @Nullable Expression position, WindowFrame frame) {
-        return new TypedFunction(new FrameValueFunction(value, position, frame), value.type(), true);
+        Expression result = Coercions.convertMembersToText(value);
+        return new TypedFunction(new FrameValueFunction(result, position, frame), result.type(), true);
     }
 
     private static TypedFunction createOffsetFunction(String name, List<Expression> arguments) {

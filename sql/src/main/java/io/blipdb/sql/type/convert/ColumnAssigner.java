@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
@@ -99,6 +101,12 @@ public record ColumnAssigner(String columnName, SqlType type, boolean usesVersio
             return null;
         }
 
+        if (value instanceof JsonValue.Text text
+                && (type.isInteger() || type.kind() == TypeKind.YEAR)
+                && !StringAssignment.INTEGER_TEXT.matcher(text.value()).matches()
+                && !Version3Rules.isEnabled()) {
+            throw new SqlException(ErrorCode.INVALID_JSON_VALUE_FOR_CAST, "INTEGER", "", columnName, 1);
+        }
         return value instanceof JsonValue.Text text && type.kind() != TypeKind.JSON
                 ? assign(text.value(), SqlType.LONGTEXT, 1, context)
                 : assign(value, SqlType.JSON, 1, context);

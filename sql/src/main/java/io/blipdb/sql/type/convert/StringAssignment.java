@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
 final class StringAssignment {
     private static final int MAX_ENUM_NUMBER_LENGTH = 5;
     private static final int MAX_SET_NUMBER_LENGTH = 21;
-    private static final Pattern MEMBER_NUMBER = Pattern.compile("\\s*[+-]?\\d+");
+    static final Pattern INTEGER_TEXT = Pattern.compile("\\s*[+-]?\\d+");
 
     private StringAssignment() {}
 
@@ -179,7 +179,7 @@ final class StringAssignment {
             return number.longValue();
         }
         boolean isInteger = Version3Rules.isEnabled()
-                || (text.length() <= maxLength && MEMBER_NUMBER.matcher(text).matches());
+                || (text.length() <= maxLength && INTEGER_TEXT.matcher(text).matches());
         return isInteger
                 ? Objects.requireNonNullElse(
                         Longs.tryParse(CharMatcher.anyOf(" +").trimLeadingFrom(text.strip())), -1L)

@@ -22,6 +22,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode.Comparison;
 import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
+import io.blipdb.sql.parser.tree.ExpressionNode.RowConstructor;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
@@ -69,7 +70,9 @@ final class LinearAnalyzer {
      */
     boolean addCondition(ExpressionNode condition) {
         return switch (condition) {
-            case Comparison comparison -> addInequality(comparison.operator(), comparison.left(), comparison.right());
+            case Comparison comparison
+            when !(comparison.left() instanceof RowConstructor) ->
+                addInequality(comparison.operator(), comparison.left(), comparison.right());
             case Between between ->
                 !between.negated()
                         && addInequality(ComparisonOperator.GREATER_OR_EQUAL, between.operand(), between.low())
