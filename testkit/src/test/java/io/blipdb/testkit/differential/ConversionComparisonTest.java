@@ -202,6 +202,16 @@ class ConversionComparisonTest {
                 UPDATE sale SET version = version + 1 WHERE id = 1 AND\s""" + condition);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"'0', '1'", "'free', 'sold'"})
+    void alterTableConvertsZeroToAnEnumAsText(String members) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (sold TINYINT);
+                INSERT INTO seat VALUES (0), (1);
+                ALTER TABLE seat MODIFY sold ENUM(%s);
+                SELECT sold, sold + 0 FROM seat ORDER BY 2""".formatted(members));
+    }
+
     private static void assertSameParameterResult(String expression, String value) throws Exception {
         servers.assertSameResult("SET @value = %s; PREPARE query FROM \"SELECT %s\"; EXECUTE query USING @value"
                 .formatted(value, expression));

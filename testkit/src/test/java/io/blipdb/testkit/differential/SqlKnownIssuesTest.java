@@ -134,6 +134,7 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE t (n INT(2) ZEROFILL, s TEXT AS (CONCAT('x', n)) STORED); INSERT INTO t (n) VALUES (5); ALTER TABLE t MODIFY n INT(4) ZEROFILL; SELECT s FROM t",
+                "CREATE TABLE t (n BIT(1)); INSERT INTO t VALUES (0); ALTER TABLE t MODIFY n ENUM('0', '1')",
                 "CREATE TABLE t (n INT); INSERT INTO t VALUES (1000); ALTER TABLE t ADD v TINYINT AS (n) VIRTUAL",
                 "CREATE TABLE t (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO t VALUES (0, 'b'), (0, 'a'); ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE; SELECT name FROM t ORDER BY id"
             })

@@ -26,6 +26,7 @@ import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.JsonValue;
+import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
@@ -195,7 +196,7 @@ public final class RowConverter {
             if ((type.kind() == TypeKind.YEAR || type.kind() == TypeKind.BIT) && value instanceof Double fraction) {
                 return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
             }
-            if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0) {
+            if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0 && !hasMemberText(value, sourceType, type)) {
                 return "";
             }
             if ((type.isString() && !type.isLargeObject())
@@ -221,6 +222,11 @@ public final class RowConverter {
             throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1);
         }
         return assignValue(column, value, sourceType);
+    }
+
+    private boolean hasMemberText(Object number, SqlType sourceType, SqlType enumType) {
+        return sourceType.kind() != TypeKind.BIT
+                && Members.findIndex(enumType, Conversions.toUnquotedText(number, sourceType, context)) >= 0;
     }
 
     private static boolean parsesJsonText(SqlType type) {
