@@ -348,29 +348,35 @@ final class TransactionLocks {
         return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
     }
 
-    /** Returns whether SKIP LOCKED can lock {@code access}. As in MySQL, it waits for a table lock instead of skipping all rows. */
+    /** Returns whether SKIP LOCKED can lock {@code access}. */
     Availability getAvailability(Access access) {
         Availability availability = getCurrentAvailability(access);
-        if (availability != Availability.UNAVAILABLE
-                || settings.ignoresOpenInserts()
-                || !manager.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
-            return availability;
+        return availability == Availability.UNAVAILABLE && awaitTableLock(access)
+                ? getCurrentAvailability(access)
+                : availability;
+    }
+
+    /** As in MySQL, SKIP LOCKED and NOWAIT wait for a table lock on {@code access}. Returns false if there is none. */
+    private boolean awaitTableLock(Access access) {
+        if (settings.ignoresOpenInserts() || !manager.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
+            return false;
         }
+        Access firstKey = Access.ofKey(access.kind(), access.key(), ColumnMask.ALL);
         LockOwner owner = settings.getLockOwner();
         Access marker =
                 InsertLocks.createWaitOnlyLock(ReservationLocks.createTableMarker(Keys.getKeyspaceId(access.key()))
                         .key());
         CompletableFuture<@Nullable Void> wait = manager.hasConflictingHolder(owner, marker)
-                        && manager.hasBlockingTableLock(owner, access)
+                        && manager.hasBlockingTableLock(owner, firstKey)
                 ? manager.acquireLocks(
                         owner, List.of(marker), List.of(), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos())
                 : null;
         if (wait == null) {
-            return availability;
+            return false;
         }
         deniedLocks = null;
         awaitOrRestart(snapshot.recordBarrier(wait));
-        return getCurrentAvailability(access);
+        return true;
     }
 
     /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
@@ -589,7 +595,7 @@ final class TransactionLocks {
         if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
-        if (deniedLocks == null || !deniedLocks.contains(access)) {
+        if (deniedLocks == null || !deniedLocks.contains(access) || awaitTableLock(access)) {
             claims.immediateLocks.add(access);
         } else if (access.end() == null) {
             throw refuseLockedRow();

@@ -98,6 +98,28 @@ class MissingLockKnownIssuesTest {
         assertThat(cluster.awaitResult(read).listKeys()).containsExactly("1", "2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"id > 0, SKIP LOCKED", "id > 0, NOWAIT", "id = 1, NOWAIT"})
+    void waitingFlushHidesNoRowOfAnotherTable(String condition, String waitPolicy) {
+        cluster.executeScript(first, "CREATE TABLE payment (id INT PRIMARY KEY); INSERT INTO payment VALUES (1)");
+        cluster.executeScript(first, "DELETE FROM event WHERE id = 2; BEGIN; SELECT id FROM payment FOR UPDATE");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; BEGIN");
+        SimulatedConnection locker = cluster.openConnection(2);
+        CompletableFuture<Response> flush = locker.submitStatement("FLUSH TABLES WITH READ LOCK");
+        awaitLockWaits(1);
+        CompletableFuture<Response> read =
+                second.submitStatement("SELECT id FROM event WHERE " + condition + " FOR UPDATE " + waitPolicy);
+        CompletableFuture<Response> commit = read.thenCompose(_ -> second.submitStatement("COMMIT"));
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(flush).errorNumber()).isZero();
+        cluster.executeScript(locker, "UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("1");
+        assertThat(cluster.awaitResult(commit).errorNumber()).isZero();
+    }
+
     private void awaitLockWaits(int waitCount) {
         assertThat(cluster.waitUntil(() -> cluster.getTransactionManager(1)
                                 .listLockWaits(waitCount)
