@@ -8,6 +8,7 @@
 `OutdatedValues.mayDifferFromQuery` detected only conversions that are chosen during binding. That fix stays, because the earlier bug affected every table.
 
 **Fix.** Queries do not use such an index if its expression has both a text or JSON column and a temporal function, cast, literal or column. A unique index is still enforced.
+A collation migration at cluster version 4 recomputes it by the current rules, and so makes it usable again, as `ReleasedDataTest` requires.
 
 **Tests.** `UpgradeKnownIssuesTest.earlierFunctionalIndexFindsTheRowsOfAScan`.
 

@@ -67,6 +67,25 @@ public record TableDefinition(
         return withState(indexes, pendingChange, collationVersion, migrationFailure, isCurrent);
     }
 
+    public TableDefinition withColumns(List<Column> newColumns) {
+        return new TableDefinition(
+                name,
+                newColumns,
+                indexes,
+                foreignKeys,
+                checks,
+                collation,
+                comment,
+                nextSlot,
+                autoIncrementId,
+                creationEpochSecond,
+                pendingChange,
+                collationVersion,
+                migrationFailure,
+                hasCurrentCaseMapping,
+                declaredStorage);
+    }
+
     private TableDefinition withState(
             List<Index> newIndexes,
             @Nullable SchemaChange change,

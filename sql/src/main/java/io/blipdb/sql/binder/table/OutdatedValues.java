@@ -46,18 +46,26 @@ public final class OutdatedValues {
      * the rules of version 3, JSON text does not yield to the collation of a second column, and some conversions differ.
      */
     public static boolean mayDifferFromQuery(Column column, Table table) {
-        if (!column.usesVersion3Rules()) {
-            return false;
-        }
+        return column.usesVersion3Rules() && (hasEarlierBinding(column, table) || mayParseTemporalText(column, table));
+    }
+
+    /**
+     * Returns whether a migration at cluster version 4 computes the functional key part {@code column} by the current rules,
+     * so that queries can use it. An earlier binding must stay, because it has determined the column's type.
+     */
+    public static boolean getsCurrentRules(Column column, Table table) {
+        return column.isHidden()
+                && isRecomputedByMigration(column, table)
+                && mayParseTemporalText(column, table)
+                && !hasEarlierBinding(column, table);
+    }
+
+    private static boolean hasEarlierBinding(Column column, Table table) {
         String text = requireNonNull(column.source().expression());
         if (TableExpressions.hasChangedConversion(text, table.getColumns())) {
             return true;
         }
         List<ExpressionNode> nodes = TableExpressions.listNodes(text);
-        if (mayParseTemporalText(
-                nodes, streamOperands(column, table).map(Column::type).toList())) {
-            return true;
-        }
         return nodes.stream()
                                 .filter(ExpressionNode.ColumnReference.class::isInstance)
                                 .count()
@@ -68,7 +76,11 @@ public final class OutdatedValues {
     }
 
     /** The rules of version 3 parse malformed dates and times differently, which only the values of a row can reveal. */
-    private static boolean mayParseTemporalText(List<ExpressionNode> nodes, List<SqlType> operandTypes) {
+    private static boolean mayParseTemporalText(Column column, Table table) {
+        List<ExpressionNode> nodes =
+                TableExpressions.listNodes(requireNonNull(column.source().expression()));
+        List<SqlType> operandTypes =
+                streamOperands(column, table).map(Column::type).toList();
         return operandTypes.stream().anyMatch(type -> !type.isNumeric() && !type.isTemporal())
                 && (operandTypes.stream().anyMatch(SqlType::isTemporal)
                         || nodes.stream().anyMatch(OutdatedValues::isTemporalOperation));

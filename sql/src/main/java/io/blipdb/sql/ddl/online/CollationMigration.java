@@ -152,13 +152,19 @@ final class CollationMigration {
         return new ChangePlan(changingTable, editor.getOriginalCatalog()).skipEmptyPhases(Progress.Phase.BACKFILL);
     }
 
-    private static TableDefinition createTarget(Table table, CatalogEditor editor) {
+    private TableDefinition createTarget(Table table, CatalogEditor editor) {
         List<Index> rebuiltIndexes = listRebuiltIndexes(table);
         List<Index> indexes = new ArrayList<>(table.getIndexes());
         indexes.replaceAll(index -> rebuiltIndexes.contains(index)
                 ? index.withKeyspaceId(editor.allocateId()).withPredecessor(index)
                 : index);
-        return table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, indexes);
+        List<Column> columns = new ArrayList<>(table.getDefinition().columns());
+        if (transactions.manager().getClusterVersion() >= VersionRange.VERSION_4) {
+            columns.replaceAll(column -> OutdatedValues.getsCurrentRules(column, table)
+                    ? column.withSource(column.source().withCurrentRules(true))
+                    : column);
+        }
+        return table.getDefinition().withColumns(columns).withCollationVersion(CollationVersion.VERSION_2, indexes);
     }
 
     /** Rows are copied only if their primary key or a generated value can change. */
