@@ -37,6 +37,20 @@ public record LoggedStatement(
                 namesDatabase);
     }
 
+    public LoggedStatement withoutForeignKeyChecks() {
+        return new LoggedStatement(
+                text,
+                database,
+                sqlMode,
+                false,
+                timeZoneId,
+                epochMicros,
+                connectionCollation,
+                serverCollation,
+                hasRows,
+                namesDatabase);
+    }
+
     public LoggedStatement withNamedDatabase(String name) {
         return new LoggedStatement(
                 text,

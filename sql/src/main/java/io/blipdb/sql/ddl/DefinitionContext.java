@@ -233,6 +233,11 @@ record DefinitionContext(
                 () -> tableNames.stream()
                         .map(name -> SqlQuoting.quoteName(name, null))
                         .collect(Collectors.joining(", ", "DROP TABLE IF EXISTS ", "")));
+        LoggedStatement logged = editor.findLoggedStatement();
+        if (logged != null && tableNames.size() > 1 && logsForMariaDb(editor)) {
+            // MariaDB drops one table at a time, and would refuse a parent that precedes its child.
+            editor.setLoggedStatement(logged.withoutForeignKeyChecks());
+        }
     }
 
     void executeEdit(Consumer<CatalogEditor> body) {

@@ -154,13 +154,17 @@ class ReplicationKnownIssuesTest {
         assertReplicaApplies(SEATS_WITH_KEYS + sql);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"DROP TABLE event, seat", "ALTER TABLE seat DROP COLUMN number"})
+    @Test
+    void mariaDbReplicaDropsAParentTogetherWithItsChild() throws Exception {
+        assertReplicaApplies(Product.MARIADB, SEATS_WITH_KEYS + "DROP TABLE event, seat", "SHOW TABLES FROM shop");
+    }
+
+    @Test
     @ExpectedFailure(
             issue = "replica_stops_at_key_definitions",
-            message = "the replica's error.*(Cannot delete or update a parent row|Key column 'number' doesn't exist)")
-    void mariaDbReplicaAppliesAKeyDefinition(String sql) throws Exception {
-        assertReplicaApplies(Product.MARIADB, SEATS_WITH_KEYS + sql);
+            message = "the replica's error.*Key column 'number' doesn't exist")
+    void mariaDbReplicaAppliesAKeyDefinition() throws Exception {
+        assertReplicaApplies(Product.MARIADB, SEATS_WITH_KEYS + "ALTER TABLE seat DROP COLUMN number");
     }
 
     @Test
