@@ -1,0 +1,78 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Transactions that run while FLUSH TABLES WITH READ LOCK waits for a row lock in another table. */
+@Timeout(300)
+class WaitingFlushTest {
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection holder = cluster.openConnection(0);
+    private final SimulatedConnection worker = cluster.openConnection(1);
+    private final SimulatedConnection dump = cluster.openConnection(2);
+
+    @BeforeEach
+    void lockPayment() {
+        cluster.executeScript(holder, """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.job (id INT PRIMARY KEY);
+                CREATE TABLE shop.payment (id INT PRIMARY KEY);
+                INSERT INTO shop.job VALUES (1), (2);
+                INSERT INTO shop.payment VALUES (1);
+                BEGIN;
+                SELECT id FROM shop.payment WHERE id = 1 FOR UPDATE""");
+    }
+
+    /** The read may answer at once, or wait for UNLOCK TABLES as in MySQL. */
+    @Test
+    @ExpectedFailure(issue = "waiting_flush_hides_free_rows", message = "the free jobs.*\\[\\]")
+    void skipLockedReturnsTheFreeRowsOfAnotherTable() {
+        cluster.executeScript(worker, "SELECT id FROM shop.job FOR UPDATE SKIP LOCKED; BEGIN");
+        CompletableFuture<Response> flush = startFlush();
+
+        CompletableFuture<Response> read = worker.submitStatement("SELECT id FROM shop.job FOR UPDATE SKIP LOCKED");
+        cluster.runUntil(read::isDone, Duration.ofMillis(200));
+        cluster.executeStatement(holder, "COMMIT");
+        if (read.isDone()) {
+            cluster.executeStatement(worker, "COMMIT");
+        }
+        finishFlush(flush);
+
+        assertThat(cluster.awaitResult(read).listKeys()).as("the free jobs").containsExactly("1", "2");
+    }
+
+    /** The FLUSH waits for the holder, so the holder cannot wait for the FLUSH. */
+    @Test
+    @ExpectedFailure(issue = "waiting_flush_fails_lock_holder", message = "the error of the insert.*1213")
+    void lockHolderWritesAnotherTable() {
+        CompletableFuture<Response> flush = startFlush();
+
+        Response insert = cluster.awaitResult(holder.submitStatement("INSERT INTO shop.job VALUES (3)"));
+        cluster.executeStatement(holder, "COMMIT");
+        finishFlush(flush);
+
+        assertThat(insert.errorNumber()).as("the error of the insert").isZero();
+    }
+
+    private CompletableFuture<Response> startFlush() {
+        CompletableFuture<Response> flush = dump.submitStatement("FLUSH TABLES WITH READ LOCK");
+        assertThat(cluster.waitUntil(
+                        () -> !cluster.getTransactionManager(1).listLockWaits(1).isEmpty()))
+                .isTrue();
+        return flush;
+    }
+
+    private void finishFlush(CompletableFuture<Response> flush) {
+        assertThat(cluster.awaitResult(flush).errorNumber()).isZero();
+        cluster.executeStatement(dump, "UNLOCK TABLES");
+    }
+}
