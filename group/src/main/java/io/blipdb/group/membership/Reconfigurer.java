@@ -49,6 +49,17 @@ public final class Reconfigurer {
         sent = false;
     }
 
+    /** Rejects the request unless the delivered members are {@code expectedMembers}, from which it was derived. */
+    public void addRequestIfUnchanged(
+            List<Member> expectedMembers, List<Member> members, CompletableFuture<Void> result) {
+        if (deliverer.getMembership().members().equals(expectedMembers)) {
+            addRequest(members, result);
+        } else {
+            result.completeExceptionally(
+                    new IllegalStateException("the members were changed concurrently; list them and retry"));
+        }
+    }
+
     public void onTick() {
         Request request = pending;
         if (request == null) {

@@ -185,6 +185,18 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     }
 
     /**
+     * Like {@link #reconfigure}, but fails unless the members are {@code expectedMembers}. A caller cannot check that with
+     * {@link #getStatus}, which is refreshed periodically.
+     */
+    public CompletableFuture<Void> reconfigureIfUnchanged(List<Member> expectedMembers, List<Member> members) {
+        List<Member> validated = Member.validateAll(members);
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        coreThread.execute(
+                () -> getComponents().reconfigurer.addRequestIfUnchanged(expectedMembers, validated, result));
+        return result;
+    }
+
+    /**
      * Reads about {@code maxBytes} of consecutive committed entries from {@code fromSeqno}, or from the oldest retained
      * one if that is later. The result is empty if there are none yet.
      */

@@ -1,7 +1,6 @@
 package io.blipdb.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -32,10 +31,7 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
 
     @Override
     public boolean changeMembers(MemberChange change) {
-        checkState(
-                listMembers().equals(change.expectedMembers()),
-                "the members were changed concurrently; list them and retry");
-        CompletableFuture<Void> inForce = group.reconfigure(change.members());
+        CompletableFuture<Void> inForce = group.reconfigureIfUnchanged(change.expectedMembers(), change.members());
         Stopwatch absence = Stopwatch.createStarted();
         while (!inForce.isDone()) {
             if (!listMembers().equals(change.members()) || areAllNewcomersCatchingUp()) {
