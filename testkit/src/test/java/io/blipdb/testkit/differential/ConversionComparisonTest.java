@@ -212,6 +212,16 @@ class ConversionComparisonTest {
                 SELECT sold, sold + 0 FROM seat ORDER BY 2""".formatted(members));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CASE id + 0 WHEN 1 THEN 0 ELSE price END", "DISTINCT IF(id = 1, 0, price)", "IF(1, 0, 1.50)"})
+    void groupConcatGivesAConditionalTheScaleOfMySql(String argument) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
+                INSERT INTO sale VALUES (1, 1), (2, 2.5);
+                SELECT GROUP_CONCAT(%s) FROM sale""".formatted(argument));
+    }
+
     private static void assertSameParameterResult(String expression, String value) throws Exception {
         servers.assertSameResult("SET @value = %s; PREPARE query FROM \"SELECT %s\"; EXECUTE query USING @value"
                 .formatted(value, expression));

@@ -281,12 +281,12 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GROUP_CONCAT(%s)", "%s, ROW_NUMBER() OVER ()"})
+    @ValueSource(strings = {"GROUP_CONCAT(IF(id = 1, 0, weight))", "%s, ROW_NUMBER() OVER ()"})
     @ExpectedFailure(issue = "materialized_conditional_lacks_scale", message = "MySQL: \\[0\\.00.*BlipDB: \\[0[^.]")
     void materializedConditionalHasTheCommonScale(String items) throws Exception {
         servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
-                INSERT INTO sale VALUES (1, 1);
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2), weight DOUBLE(5, 2));
+                INSERT INTO sale VALUES (1, 1, 1);
                 SELECT %s FROM sale""".formatted(items.formatted("CASE id + 0 WHEN 1 THEN 0 ELSE price END")));
     }
 

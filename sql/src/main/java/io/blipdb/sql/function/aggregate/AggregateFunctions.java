@@ -3,6 +3,7 @@ package io.blipdb.sql.function.aggregate;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -38,7 +39,7 @@ public final class AggregateFunctions {
             Function<List<Expression>, Aggregate> distinctCountFactory) {
         Call call = distinct && (written.name().equals("sum") || written.name().equals("avg"))
                 ? convertToTerm(written)
-                : written;
+                : materializeConditionals(written);
         if (distinct && call.name().equals("count")) {
             return distinctCountFactory.apply(call.arguments());
         }
@@ -65,6 +66,21 @@ public final class AggregateFunctions {
                         aggregate.nullable(),
                         () -> new DistinctAccumulator(call.arguments(), aggregate.createAccumulator()))
                 : aggregate;
+    }
+
+    /** MySQL stores the arguments of GROUP_CONCAT in a temporary table, which gives all branches the common scale. */
+    private static Call materializeConditionals(Call call) {
+        if (!call.name().equals("group_concat")) {
+            return call;
+        }
+        List<Expression> arguments = call.arguments().stream()
+                .map(argument -> argument instanceof CaseSelection selection
+                                && !selection.variability().isFixedInStatement()
+                                && !selection.hasPlaceholderResult()
+                        ? Coercions.roundToScale(argument)
+                        : argument)
+                .toList();
+        return new Call(call.name(), arguments, call.connectionCollation(), call.hasSession(), call.definer());
     }
 
     /** SUM and AVG remove duplicate numbers, as rounded to their type, and not duplicate strings. */
