@@ -10,6 +10,6 @@
 **Fix.** Queries do not use such an index if its expression has both a text or JSON column and a temporal function, cast, literal or column. A unique index is still enforced.
 A collation migration at cluster version 4 recomputes it by the current rules, and so makes it usable again, as `ReleasedDataTest` requires.
 
-**Tests.** `UpgradeKnownIssuesTest.earlierFunctionalIndexFindsTheRowsOfAScan`.
+**Tests.** `UpgradeKnownIssuesTest.earlierFunctionalIndexFindsTheRowsOfAScan` and `UpgradeGuardTest.functionalIndexOfVersion3FindsTheRowsOfAScan`.
 
 **Cost.** Those queries scan the table, and lock accordingly, until the index is dropped and added again. Speed was not measured.

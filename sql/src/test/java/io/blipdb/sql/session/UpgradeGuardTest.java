@@ -48,6 +48,20 @@ class UpgradeGuardTest {
     }
 
     @Test
+    void functionalIndexOfVersion3FindsTheRowsOfAScan() {
+        clusterVersion = VersionRange.VERSION_3;
+        client.execute("CREATE TABLE sale (sold_at VARCHAR(30), KEY by_day ((DATE(sold_at))))");
+        client.execute("SET sql_mode = ''; INSERT INTO sale VALUES ('2026-01-02 03:04:05+01')");
+        clusterVersion = VersionRange.VERSION_4;
+
+        for (String hint : new String[] {"FORCE", "IGNORE"}) {
+            assertThat(client.query("SELECT 1 FROM sale " + hint + " INDEX (by_day) WHERE DATE(sold_at) IS NULL"))
+                    .as(hint)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void failedCopyKeepsTheRowsThatAnotherSessionCommitted() {
         client.execute("CREATE TABLE seat SELECT 1 AS id");
         String connectionId = client.queryRow("SELECT CONNECTION_ID()");
