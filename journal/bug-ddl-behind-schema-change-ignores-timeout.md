@@ -1,10 +1,13 @@
-# DDL behind a schema change ignores lock_wait_timeout
+# DDL behind a schema change ignored lock_wait_timeout
 
-**Found by** an independent test of the operator's tools. Still open; no fix was tried.
+**Found by** an independent test of the operator's tools.
 
-**Symptom.** With `lock_wait_timeout = 1`, an `ALTER TABLE` waits for as long as another session's change of that table runs. MySQL 8.4 gives 1205, and so does
-`LOCK TABLES` behind the same change.
+**Symptom.** With `lock_wait_timeout = 1`, an `ALTER TABLE` waited until another session's change of that table had ended. MySQL 8.4 gives 1205.
 
-**Cause.** `DefinitionContext.retryAfterPendingChanges` polls without a deadline.
+**Cause.** `DefinitionContext.retryAfterPendingChanges` had no deadline. The similar wait of `SET GLOBAL` had one.
 
-**Test.** `DefinitionKnownIssuesTest.statementBehindASchemaChangeTimesOut`, which is expected to fail.
+**Fix.** It fails with 1205 once its sleeps add up to the timeout. The attempts do not count, because that of `CREATE TABLE ... SELECT` includes its query.
+
+**Test.** `PendingChangeTest.ddlWaitsForAPendingChangeOnlyUntilItsTimeout` and `DefinitionKnownIssuesTest.statementBehindASchemaChangeTimesOut`.
+
+**Cost.** A session with a short timeout now gets 1205 behind a long change, also the collation migration. The default is a year.

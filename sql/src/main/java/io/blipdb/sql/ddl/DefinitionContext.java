@@ -159,12 +159,15 @@ record DefinitionContext(
         return retryAfterPendingChanges(() -> transactions.executeEdit(editor -> applyEdit(editor, body)));
     }
 
-    /** Repeats {@code attempt} while it throws {@link PendingChangeException}. */
+    /** Repeats {@code attempt} while it throws {@link PendingChangeException}. Only the sleeps count towards the lock wait timeout. */
     <T> T retryAfterPendingChanges(Supplier<T> attempt) {
-        while (true) {
+        for (Duration waitTime = Duration.ZERO; ; waitTime = waitTime.plus(PENDING_CHANGE_POLL_INTERVAL)) {
             try {
                 return attempt.get();
             } catch (PendingChangeException _) {
+                if (waitTime.compareTo(transactions.lockWaitTimeout()) >= 0) {
+                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+                }
                 sleep(PENDING_CHANGE_POLL_INTERVAL);
             }
         }

@@ -75,9 +75,6 @@ class DefinitionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            issue = "ddl_behind_schema_change_ignores_timeout",
-            message = "the error of the waiting statement.*but was: 1317")
     void statementBehindASchemaChangeTimesOut() {
         SimulatedConnection waiter = cluster.openConnection(0);
         String connectionId = queryValues(waiter, "SELECT CONNECTION_ID()").getFirst();

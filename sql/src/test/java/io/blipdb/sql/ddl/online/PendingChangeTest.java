@@ -267,6 +267,22 @@ class PendingChangeTest {
         assertThat(TestConnection.getErrorNumber(insertion)).isEqualTo(1213);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t ADD c INT",
+                "RENAME TABLE t TO u",
+                "CREATE TABLE u (id INT, FOREIGN KEY (id) REFERENCES t (id))"
+            })
+    void ddlWaitsForAPendingChangeOnlyUntilItsTimeout(String ddl) {
+        PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
+
+        assertThat(client.getErrorNumber("SET lock_wait_timeout = 1; " + ddl)).isEqualTo(1205);
+
+        assertThat(change.finishChange()).isZero();
+        assertThat(client.getErrorNumber(ddl)).isZero();
+    }
+
     @Test
     void secondChangeWaitsForRecoveryToFinishAnAbandonedOne() {
         PausedChange abandoned = new PausedChange(database, "CREATE INDEX i ON t (a)");
