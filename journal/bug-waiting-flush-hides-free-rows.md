@@ -1,4 +1,4 @@
-# A waiting `FLUSH TABLES WITH READ LOCK` hides the free rows of other tables (open)
+# A waiting `FLUSH TABLES WITH READ LOCK` hides the free rows of other tables
 
 **Found by** an independent test of the core, whose clients locked rows that nobody else used.
 
@@ -8,6 +8,6 @@ Release 0.2.0 has the bug too.
 **Cause.** To wait for row locks, it requests a shared lock on the primary index of every table. It holds the earlier ones while it awaits a later one, and
 reads that cannot wait take them for row locks.
 
-**Open.** As for [a waiting table lock](bug-waiting-table-lock-hides-free-rows.md), the read would have to wait.
+**Fix.** As for [a waiting table lock](bug-waiting-table-lock-hides-free-rows.md), the read now waits.
 
-**Test.** `WaitingFlushTest`, an expected failure.
+**Test.** `WaitingFlushTest.skipLockedReturnsTheFreeRowsOfAnotherTable`.

@@ -34,7 +34,6 @@ class WaitingFlushTest {
 
     /** The read may answer at once, or wait for UNLOCK TABLES as in MySQL. */
     @Test
-    @ExpectedFailure(issue = "waiting_flush_hides_free_rows", message = "the free jobs.*\\[\\]")
     void skipLockedReturnsTheFreeRowsOfAnotherTable() {
         cluster.executeScript(worker, "SELECT id FROM shop.job FOR UPDATE SKIP LOCKED; BEGIN");
         CompletableFuture<Response> flush = startFlush();
