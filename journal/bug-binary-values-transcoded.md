@@ -7,8 +7,8 @@
 **Fix:** the conversion of text to bytes no longer replaces characters under `utf8mb3` and `ascii`, which gives back what the client sent. A string after an introducer stands for the client's bytes, so `ClientText` makes it hexadecimal
 wherever the connection's character set would change it. Binding the introducer differently was rejected, because it would change the meaning of stored views. Parameters are converted by their derived type.
 
-**Same mistake elsewhere:** the literal default of a binary column was always UTF-8. It now has the connection's bytes, like a MySQL replica's. An independent test of the fix found that a default with an introducer still was. It also found a cost, which is open:
-an unnamed column of a rewritten literal is named after the hexadecimal form.
+**Same mistake elsewhere:** the literal default of a binary column was always UTF-8. It now has the connection's bytes, like a MySQL replica's. An independent test of the fix found that a default with an introducer still was. It also found a cost, which is [fixed](bug-introducer-changes-column-name.md):
+an unnamed column of a rewritten literal was named after the hexadecimal form.
 
 **Test:** `ClientCharacterSetTest`. Its twelve literals were also run on MySQL 8.4.
 

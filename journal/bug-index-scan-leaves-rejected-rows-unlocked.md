@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried.
 
-**Test.** `LockKnownIssuesTest.scanOfASecondaryIndexLocksItsRejectedRows`.
+**Test.** `MissingLockKnownIssuesTest.updateWaitsForARowThatALockingIndexScanHasRejected`.

@@ -8,8 +8,8 @@
 
 **Fix.** A text parameter has the collation of the preparation, unless that is `binary`.
 
-**Still open** is `binary_parameter_is_compared_as_bytes`: a value that arrives as bytes, as each does in the binary protocol under `SET NAMES binary`, stays a binary string. No fix was tried.
+A value that arrives as bytes, as each does in the binary protocol under `SET NAMES binary`, has [a fix of its own](bug-binary-parameter-is-compared-as-bytes.md).
 
-**Tests.** `ParameterComparisonTest.parameterKeepsTheCollationOfItsPrepare`, `SqlKnownIssuesTest.binaryParameterTakesTheCollationOfALiteral`.
+**Test.** `ParameterComparisonTest.parameterKeepsTheCollationOfItsPrepare`.
 
 **Cost.** None expected.

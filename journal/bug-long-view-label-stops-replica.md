@@ -11,4 +11,4 @@ A quoted alias directly after such a column, without a space, made `CREATE VIEW`
 
 **Test.** `QueryComparisonTest.mySqlAcceptsTheShownDefinitionOfAView`.
 
-**Cost.** Such a referenced item is part of the [known issue](bug-view-keeps-unqualified-names.md) `view_keeps_unqualified_names`.
+**Cost.** Such a referenced item could still change its meaning, until [a later fix](bug-view-keeps-unqualified-names.md).

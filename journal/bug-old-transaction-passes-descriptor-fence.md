@@ -7,10 +7,10 @@
 
 **Cause.** Those operations fence open writers by writing a descriptor unchanged. Beyond the window the origin compares values, and saw no change.
 
-**Fix.** For catalog keys the comparison asks which keys were written, from the list that the catalog cache already uses. If the list does not reach back far enough,
-the transaction conflicts. This is the origin's decision, so it needs no cluster version, and it covers every present and future fence, which a counter beside each
+**Fix.** For catalog keys the comparison asks which keys were written, from [a record of each key's last write](bug-old-import-fails-after-unrelated-table-locks.md).
+This is the origin's decision, so it needs no cluster version, and it covers every present and future fence, which a counter beside each
 descriptor would not.
 
 **Test.** `CatalogFenceTest.writerFromBeforeTheWindowFailsOnlyAtItsOwnFence`.
 
-**Cost.** A writer that is older than the window and than 4,096 catalog writes is replayed. Speed was not measured.
+**Cost.** The memory of that record. Speed was not measured.

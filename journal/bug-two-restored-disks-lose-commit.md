@@ -3,7 +3,7 @@
 **Found by** an independent acceptance test. While two of five nodes were cut off, the volumes of two others were snapshotted and a sale committed. Those two
 rebooted from the snapshots while the last holder was cut off, and the seat was sold again.
 
-**Cause.** `VoterSet.isQuorum` asked only whether a quorum could do without *one* unconfirmed voter. The brief promises any minority.
+**Cause.** `VoterSet.isQuorum` asked only whether a quorum could do without *one* unconfirmed voter. A commit must survive the failure of any minority.
 
 **Fix.** A quorum must intersect every other one without the heaviest `max(1, (n - 1) / 2)` of its unconfirmed voters. The minority is counted in members, which covers
 every set whose loss leaves a quorum, whatever the weights. Elections, commits, barriers and the confirmation itself all use this one rule. It is local and only

@@ -17,4 +17,4 @@ Only a change that is pending when a node first checks, about 3 s after it becom
 
 ## Cost
 
-One read at each start. A change that began before all running upgraded nodes had made that read is still left to the old nodes, and cancelled at cluster version 4.
+One read at each start. A change that began before all running upgraded nodes had made that read is still left to the old nodes, and [cancelled at cluster version 4](bug-upgrade-cancels-schema-change.md).

@@ -80,7 +80,7 @@ and 201 still do, mostly with BIT, YEAR or TIME operands.
 | Row counts of schema changes are ignored | Extended to CREATE INDEX and DROP INDEX. |
 | Negative values compared with an unsigned column stay literals | New: MySQL's two protocols disagree. |
 
-Short seeds (`-Ddifferential.lengthPercent=10`) cover more schemas in the same time. Wrong answers fixed in this round include JSON values in CASE and BETWEEN,
+Short seeds (`-Ddifferential.lengthPercent=10`) cover more schemas in the same time. The wrong answers that they found, all fixed, include JSON values in CASE and BETWEEN,
 quotients read through views, months in TIMESTAMPDIFF, invalid dates in BETWEEN and IN, and an upsert that updated a row where MySQL reports a missing parent.
 In the last batch before the final one, 13 of 15 differences were defects of MySQL: the type of `NULLIF(constant, bigint)`, a binary collation in the argument
 of SHA2, GROUP_CONCAT of empty strings, and a fractional bound rounded by an index. The grammars now avoid them, so they do not test those forms.

@@ -42,6 +42,7 @@ class SqlKnownIssuesTest {
                 "SELECT HOUR('2026-01-02T03:04:05 PM')",
                 "CREATE TABLE seat (note TEXT); INSERT INTO seat VALUES ('a'); SELECT HEX(LAG(note, 1, CHAR(254)) OVER ()) FROM seat",
                 "SELECT _rowid FROM event WHERE id = 1",
+                "CREATE TABLE seat (a INT, b INT AS (a)); ALTER TABLE seat MODIFY b INT AS (a) STORED",
                 "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
                 "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
                 "UPDATE IGNORE entry SET event_id = (SELECT id FROM event) WHERE id = 1",

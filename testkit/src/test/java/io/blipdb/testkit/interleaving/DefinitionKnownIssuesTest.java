@@ -11,6 +11,8 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.online.NodeLoadProbe;
+import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.expression.StrictEvaluationContext;
@@ -23,6 +25,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,8 +99,36 @@ class DefinitionKnownIssuesTest {
                 .isEqualTo(1205);
     }
 
+    @Test
+    @ExpectedFailure(issue = "upgrade_cancels_schema_change", message = "the columns after the change")
+    void upgradedNodeContinuesAChangeThatPrecedesItsStart() {
+        cluster.executeScript(
+                holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY, note INT); INSERT INTO shop.sale VALUES (1, 1)");
+        startPausedChange("ALTER TABLE sale MODIFY id CHAR(3), DROP note", null);
+        var manager = cluster.getTransactionManager(1);
+        var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
+
+        var recovery =
+                new SchemaChangeRecovery(transactions, new NodeLoadProbe(manager, () -> 0), Duration.ofMillis(100));
+        while (!queryValues(other, "SELECT 1 FROM performance_schema.blipdb_schema_changes")
+                .isEmpty()) {
+            checkState(!Thread.interrupted(), "the schema change is still pending");
+            cluster.runUntil(() -> false, Duration.ofMillis(10));
+        }
+        cluster.awaitResult(CompletableFuture.runAsync(recovery::close, Thread::startVirtualThread));
+
+        assertThat(queryValues(other, "SELECT column_name FROM information_schema.columns WHERE table_name = 'sale'"))
+                .as("the columns after the change")
+                .containsExactly("id");
+    }
+
     /** Records {@code sql} as a pending change that no node executes. */
     private void startPausedChange(String sql) {
+        startPausedChange(sql, cluster.getTransactionManager(0).getClusterId());
+    }
+
+    /** {@code clusterId} is null in the changes of release 0.2.0. */
+    private void startPausedChange(String sql, @Nullable Long clusterId) {
         cluster.stopSchemaChangeRecovery();
         var manager = cluster.getTransactionManager(0);
         var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
@@ -120,7 +151,7 @@ class DefinitionKnownIssuesTest {
                             false,
                             null,
                             null,
-                            manager.getClusterId(),
+                            clusterId,
                             null,
                             null);
                     return SchemaChanges.startChange(editor, table, change);

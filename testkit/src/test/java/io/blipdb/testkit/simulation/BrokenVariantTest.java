@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,7 @@ class BrokenVariantTest {
 
     @Test
     void acknowledgingBeforeFsyncViolatesQuorumDurability() {
-        assertViolation(QuorumDurability.class, new Variant() {
+        assertViolationInAnySeed(QuorumDurability.class, new Variant() {
             @Override
             public Log decorateLog(int nodeId, Log log) {
                 return new ForwardingLog(log) {
@@ -228,12 +229,23 @@ class BrokenVariantTest {
     }
 
     private static void assertViolation(Class<?> invariant, Variant variant) {
+        assertFirstFailure(invariant, variant, _ -> true);
+    }
+
+    /** For a defect that breaks several invariants. Which one notices first depends on the seed. */
+    private static void assertViolationInAnySeed(Class<?> invariant, Variant variant) {
+        assertFirstFailure(
+                invariant,
+                variant,
+                failure -> !(failure instanceof InvariantViolation)
+                        || String.valueOf(failure.getMessage()).startsWith(invariant.getSimpleName()));
+    }
+
+    private static void assertFirstFailure(Class<?> invariant, Variant variant, Predicate<Throwable> isConsidered) {
         Optional<Throwable> failure = LongStream.rangeClosed(1, MAX_SEED_COUNT)
                 .mapToObj(seed -> RandomSimulation.runSeed(seed, variant, null).failure())
                 .filter(Objects::nonNull)
-                // One defect can break several invariants, and which one notices first depends on the seed.
-                .filter(candidate -> !(candidate instanceof InvariantViolation)
-                        || String.valueOf(candidate.getMessage()).startsWith(invariant.getSimpleName()))
+                .filter(isConsidered)
                 .findFirst();
         assertThat(failure.orElseThrow())
                 .isInstanceOf(InvariantViolation.class)

@@ -1,0 +1,34 @@
+# Tests that changed between 0.2.0 and 0.3.0
+
+An independent review read every change to a test, checker, workload or fault injector of 56a8900f. Those that are not listed only add cases or assertions,
+or follow a changed signature.
+
+## Weaker
+
+| Test | Change | Why it stays |
+|---|---|---|
+| `RandomSimulationTest` | Seeds 1362 and 1604 of 2,000 may fail. | They run as expected failures of [`absent_new_member_blocks_reboot`](bug-absent-new-member-blocks-reboot.md), with their message. New faults also give every seed another schedule. |
+| `BrokenVariantTest`, acknowledging before fsync | Any of 20 seeds may show `QuorumDurability`, not the first that fails. | The first now shows `DurablePromises`, which that defect breaks too. The other variants had been relaxed without need, and are strict again. |
+| `SimulatedDiskLossTest`, another cluster's directory | The directory has no commit hint or no unapplied entries. | With both, the node applies that cluster's commits to that cluster's store, and `OneOrder` compares them with the wrong cluster. The assertions are the same. |
+| `DiskFailureTest`, full volume | The volume is filled in two steps. | A write could [stop the node](bug-ballast-test-races-with-log.md) before it freed its ballast, as the manual allows. The assertions are the same. |
+| `ClientMemoryTest`, closed session | Its memory may return within a minute, not at once. | A background transaction deletes its named locks. The amount is still exact. |
+
+## Replaced, because the behavior had to change
+
+| Test | Before | Now | Reason |
+|---|---|---|---|
+| `SimulatedRecoveryTest`, `ScenarioRunner`, `FailureBudget`, `QuorumTest` | Four of five resume after reboots. | Five do, and four must wait. `DiskFaults` rolls back a minority instead of one. | [Two restored disks](bug-two-restored-disks-lose-commit.md) lost a commit. |
+| `RowLockTest`, `RouterFailoverTest` | A lock is revoked after 150 to 300 ms. | It outlasts a blip, and ends at the eviction. | [A blip takes no lock](bug-row-lock-lost-in-short-blip.md). |
+| `ConcurrentWriteTest`, `RolledBackDeltaTest`, `PendingChangeTest`, `TransactionReplayTest` | A transaction's later write raced with another. | Autocommit statements, hot counters or plain reads race, with the same expected conflicts. Writes make more lock requests. | [Later writes lock](bug-later-writes-do-not-exclude.md) on all nodes. |
+| `LongStatementTest`, failed copy | Another session writes to the empty table. | `UpgradeGuardTest` runs that case before cluster version 4. | The statement [is atomic](bug-create-table-select-is-not-atomic.md). |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| `ExternalEffectWorkload` | A slow user of the row no longer excuses a second charge. |
+| `OnSale` | It verifies one snapshot of each node. |
+| `RollingUpgradeTest` | It also starts from 0.2.0, with the same expectations for 0.1.0. |
+| `ReleaseArchiveTest` | It also checks the paths of native libraries, and an earlier installation. |
+| `FullVolumeTest` (new) | Its volume has ext4's default number of inodes; `ExhaustedVolumeTest` exhausts them. One expected failure refills the volume first, which makes its fault harder. |
+| `DroppedTableSpaceTest` (new) | One case was relaxed and restored. It allows no 1114, and is an expected failure of `dropped_table_under_snapshot_stops_updates`. |
