@@ -11,3 +11,5 @@ reads that cannot wait take them for row locks.
 **Fix.** As for [a waiting table lock](bug-waiting-table-lock-hides-free-rows.md), the read now waits.
 
 **Test.** `WaitingFlushTest.skipLockedReturnsTheFreeRowsOfAnotherTable`.
+
+**Cost.** As in MySQL, such a read can wait for as long as that statement does.
