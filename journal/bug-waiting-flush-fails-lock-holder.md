@@ -1,4 +1,4 @@
-# A waiting `FLUSH TABLES WITH READ LOCK` fails the holder of a row lock (open)
+# A waiting `FLUSH TABLES WITH READ LOCK` failed the holder of a row lock
 
 **Found by** an independent test of the core, in whose record payments were repeated.
 
@@ -7,6 +7,21 @@ another table, and gets 1213 for a lock cycle. In MySQL it commits. Release 0.2.
 
 **Cause.** The statement [holds shared locks on the earlier tables](bug-waiting-flush-hides-free-rows.md) while it waits. The write closes the cycle, so its transaction is the victim.
 
-**Not fixed yet.** The statement could wait for one table at a time without holding a lock, or be the victim of every cycle, since it repeats its attempt anyway.
+**Fix.** From cluster version 4 the lock table breaks such a cycle at the statement, whose locks no client knows of yet. Its granted table locks return to the end of its request.
+Each leaves a marker for which only a transaction's first request waits. If the cycle remains, as when it runs through the statement's position in a queue, the statement's attempt fails and is repeated.
+`LOCK TABLES ... READ` takes the same path. A waiting `LOCK TABLES ... WRITE` is unchanged; there MySQL has deadlocks too.
 
-**Test.** `WaitingFlushTest.lockHolderWritesAnotherTable`, an expected failure.
+Twelve clients on three nodes locked their own rows of three tables, with 10 ms between statements, beside five `FLUSH`es with a timeout of 8 s. One run each, on a busy machine:
+
+| Orders of the tables | Before: 1213s; `FLUSH`es granted | Without the markers | With them |
+|---|---|---|---|
+| As created | 0; 5 | 0; 5 | 0; 5 |
+| Reversed | 1,095; 1 | 0; 0 | 0; 5 |
+| Both | 32; 4 | 0; 0 | 0; 5 |
+| All six | 109; 0 | 0; 0 | 0; 5 |
+
+So the first attempt, without the markers, starved the statement. With them each took under a second. Granting a row lock beside the table lock was not built, because certification would reject its write.
+
+**Test.** `WaitingFlushTest`, whose lock holder got 1213 before.
+
+**Cost.** A new rule of the lock table. While any reservation or marker exists, a transaction's first request makes one more lookup for each lock. Speed: not measured separately.

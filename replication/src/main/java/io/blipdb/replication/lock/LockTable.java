@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -15,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -25,6 +28,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -342,7 +346,8 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        acquireEach(holder, fitToCapacity(holder, request.locks()), request.provisionalLocks());
+        List<Access> locks = prependDeferralWaits(holder, fitToCapacity(holder, request.locks()));
+        acquireEach(holder, locks, request.provisionalLocks());
     }
 
     private List<Access> fitToCapacity(LockHolder holder, List<Access> requestedLocks) {
@@ -372,11 +377,8 @@ final class LockTable {
                 setRemainingLocks(holder, locks.subList(index + 1, locks.size()));
                 releaseProvisionalLocks(holder, provisionalLocks, locks.subList(0, index));
                 releasePreemptibleLock(holder);
-                if (isDeadlocked(holder)) {
-                    cancelWait(holder);
-                    listener.onEvent(
-                            holder.memberId,
-                            new LockEvent.Deadlocked(holder.transactionId, holder.requestId, locks.get(index)));
+                if (isDeadlocked(holder) && !tryBreakCycleAtTableReaders(holder)) {
+                    failDeadlockedRequest(holder);
                 } else {
                     listener.onEvent(
                             holder.memberId,
@@ -392,6 +394,64 @@ final class LockTable {
             removeHolder(holder);
         }
         listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
+    }
+
+    private void failDeadlockedRequest(LockHolder holder) {
+        Access awaited = requireNonNull(holder.awaitedLock).access;
+        cancelWait(holder);
+        listener.onEvent(holder.memberId, new LockEvent.Deadlocked(holder.transactionId, holder.requestId, awaited));
+    }
+
+    /**
+     * From cluster version 4, a statement that awaits {@link TableReadLocks} fails no other transaction. It keeps its
+     * position in the awaited queue, and requests its granted tables again afterwards. If the cycle remains, its request
+     * fails, and the statement repeats it.
+     */
+    private boolean tryBreakCycleAtTableReaders(LockHolder start) {
+        if (clusterVersion < VersionRange.VERSION_4) {
+            return false;
+        }
+        List<LockHolder> readers = listTransitiveWaiters(start).stream()
+                .filter(TableReadLocks::isWaitingReader)
+                .sorted(Comparator.comparingLong(reader -> reader.transactionId))
+                .toList();
+        readers.forEach(this::deferTableLocks);
+        if (isDeadlocked(start) && !readers.contains(start)) {
+            readers.forEach(this::failDeadlockedRequest);
+        }
+        return !isDeadlocked(start);
+    }
+
+    private void deferTableLocks(LockHolder reader) {
+        List<Lock> tableLocks = reader.grantedLocks.stream()
+                .filter(TableReadLocks::isTableReadLock)
+                .toList();
+        reader.grantedLocks.removeIf(TableReadLocks::isTableReadLock);
+        List<Access> remainingLocks = new ArrayList<>(reader.remainingLocks);
+        for (Lock lock : tableLocks) {
+            removeLock(lock);
+            remainingLocks.add(lock.access);
+            Access marker = TableReadLocks.createDeferralMarker(lock.access);
+            if (!isHeld(reader.transactionId, marker)) {
+                addGrantedLock(reader, marker);
+            }
+        }
+        setRemainingLocks(reader, remainingLocks);
+    }
+
+    /** Makes the first request of a transaction wait for the readers that have deferred a lock on one of its tables. */
+    private List<Access> prependDeferralWaits(LockHolder holder, List<Access> locks) {
+        if (clusterVersion < VersionRange.VERSION_4
+                || !holder.grantedLocks.isEmpty()
+                || !queues.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
+            return locks;
+        }
+        return Stream.concat(
+                        TableReadLocks.listDeferralWaits(locks).stream()
+                                .filter(wait -> hasConflict(holder.transactionId, wait, false))
+                                .limit(1),
+                        locks.stream())
+                .toList();
     }
 
     /** A transaction requests such a lock only as its first. */
@@ -470,11 +530,15 @@ final class LockTable {
             }
         }
         if (!InsertLocks.isWaitOnlyLock(access)) {
-            var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
-            grantLock(lock);
-            addLock(lock);
+            addGrantedLock(holder, access);
         }
         return true;
+    }
+
+    private void addGrantedLock(LockHolder holder, Access access) {
+        var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
+        grantLock(lock);
+        addLock(lock);
     }
 
     /** Makes {@code access} the awaited lock of {@code holder}, and returns true if it is granted at once. */
@@ -657,15 +721,18 @@ final class LockTable {
         return queues.hasLock(lock.access, lock::waitsFor);
     }
 
-    /** Returns whether the awaited lock of {@code start} closes a cycle. It follows the edges backwards. */
+    /** Returns whether the awaited lock of {@code start} closes a cycle. */
     private boolean isDeadlocked(LockHolder start) {
-        if (start.grantedLocks.isEmpty()) {
-            // Whoever waits behind its request waits for the same holders, so a cycle would not depend on it.
-            return false;
-        }
-        Set<LockHolder> visited = new HashSet<>();
+        // Without granted locks, whoever waits behind its request waits for the same holders, so no cycle depends on
+        // it.
+        return !start.grantedLocks.isEmpty() && listTransitiveWaiters(start).contains(start);
+    }
+
+    /** Follows the edges of the wait-for graph backwards. */
+    private Set<LockHolder> listTransitiveWaiters(LockHolder start) {
+        Set<LockHolder> visited = new LinkedHashSet<>();
         Deque<LockHolder> pending = new ArrayDeque<>(List.of(start));
-        while (!pending.isEmpty() && !visited.contains(start)) {
+        while (!pending.isEmpty()) {
             for (Lock lock : pending.remove().getLocks()) {
                 var _ = queues.hasWaiter(lock, waiter -> {
                     if (waiter.waitsFor(lock) && visited.add(waiter.holder)) {
@@ -675,6 +742,6 @@ final class LockTable {
                 });
             }
         }
-        return visited.contains(start);
+        return visited;
     }
 }

@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -27,7 +26,9 @@ class WaitingFlushTest {
                 CREATE TABLE shop.job (id INT PRIMARY KEY);
                 CREATE TABLE shop.payment (id INT PRIMARY KEY);
                 INSERT INTO shop.job VALUES (1), (2);
-                INSERT INTO shop.payment VALUES (1);
+                INSERT INTO shop.payment VALUES (1), (2);
+                CREATE TABLE shop.ticket (id INT PRIMARY KEY);
+                INSERT INTO shop.ticket VALUES (1);
                 BEGIN;
                 SELECT id FROM shop.payment WHERE id = 1 FOR UPDATE""");
     }
@@ -51,7 +52,6 @@ class WaitingFlushTest {
 
     /** The FLUSH waits for the holder, so the holder cannot wait for the FLUSH. */
     @Test
-    @ExpectedFailure(issue = "waiting_flush_fails_lock_holder", message = "the error of the insert.*1213")
     void lockHolderWritesAnotherTable() {
         CompletableFuture<Response> flush = startFlush();
 
@@ -60,6 +60,55 @@ class WaitingFlushTest {
         finishFlush(flush);
 
         assertThat(insert.errorNumber()).as("the error of the insert").isZero();
+    }
+
+    @Test
+    void lockHolderLocksTheFreeRowsOfAnotherTable() {
+        CompletableFuture<Response> flush = startFlush();
+
+        Response read = cluster.awaitResult(holder.submitStatement("SELECT id FROM shop.job FOR UPDATE SKIP LOCKED"));
+        cluster.executeStatement(holder, "COMMIT");
+        finishFlush(flush);
+
+        assertThat(read.errorNumber()).isZero();
+        assertThat(read.listKeys()).containsExactly("1", "2");
+    }
+
+    /** Otherwise overlapping transactions could starve the FLUSH. */
+    @Test
+    void newTransactionDoesNotPassWithTheLockHolder() {
+        CompletableFuture<Response> flush = startFlush();
+        cluster.executeStatement(holder, "INSERT INTO shop.job VALUES (3)");
+        cluster.executeStatement(worker, "BEGIN");
+
+        CompletableFuture<Response> deletion = worker.submitStatement("DELETE FROM shop.job WHERE id = 1");
+        cluster.runUntil(deletion::isDone, Duration.ofMillis(100));
+        assertThat(deletion).isNotDone();
+        cluster.executeStatement(holder, "COMMIT");
+        cluster.runUntil(() -> flush.isDone() || deletion.isDone(), Duration.ofSeconds(10));
+        if (deletion.isDone()) {
+            cluster.executeStatement(worker, "COMMIT");
+        }
+        finishFlush(flush);
+
+        assertThat(cluster.awaitResult(deletion).errorNumber()).isZero();
+    }
+
+    /** The holder waits for the worker, the worker is queued behind the FLUSH, and the FLUSH waits for the holder. */
+    @Test
+    void cycleThroughTheQueuePositionOfTheFlushFailsNoTransaction() {
+        cluster.executeScript(worker, "BEGIN; SELECT id FROM shop.ticket WHERE id = 1 FOR UPDATE");
+        CompletableFuture<Response> flush = startFlush();
+        CompletableFuture<Response> workerDeletion = worker.submitStatement("DELETE FROM shop.payment WHERE id = 2");
+        cluster.runUntil(workerDeletion::isDone, Duration.ofMillis(100));
+
+        CompletableFuture<Response> holderDeletion = holder.submitStatement("DELETE FROM shop.ticket WHERE id = 1");
+
+        assertThat(cluster.awaitResult(workerDeletion).errorNumber()).isZero();
+        cluster.executeStatement(worker, "COMMIT");
+        assertThat(cluster.awaitResult(holderDeletion).errorNumber()).isZero();
+        cluster.executeStatement(holder, "COMMIT");
+        finishFlush(flush);
     }
 
     private CompletableFuture<Response> startFlush() {
