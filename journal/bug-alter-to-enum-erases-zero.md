@@ -8,9 +8,8 @@
 
 **Fix.** A zero whose text is a member becomes that member.
 
-**Still open** as part of `alter_table_conversion_differences`: a `BIT` 0, or a `0.00` that is no member, becomes `''`. MySQL does so only outside strict mode, and otherwise gives 1265.
-Converting them as text was tried. A table copy does not know the SQL mode, so it then refused them in every mode.
+**Still open** for [a zero whose text is no member](bug-alter-to-enum-erases-unmatched-zero.md).
 
-**Tests.** `ConversionComparisonTest.alterTableConvertsZeroToAnEnumAsText` and, for the open case, `SqlKnownIssuesTest.alterTableConvertsRowsAsMySqlDoes`.
+**Tests.** `ConversionComparisonTest.alterTableConvertsZeroToAnEnumAsText`.
 
 **Cost.** Rows that were converted earlier keep their `''`.

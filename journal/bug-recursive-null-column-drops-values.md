@@ -11,7 +11,8 @@
 **Rejected.** Giving the column a binary type: `IFNULL(column, 'a')` became a binary string, which it is not in MySQL.
 
 **Still open** as part of `recursive_step_differences`: for an empty string, and outside strict mode, the value is NULL where MySQL has an empty string.
+An independent test of the fix found that a NULL placeholder after `*` or in a derived table gives 1406, because `hasAnchorPlaceholder` looks only at the position in the select list.
 
-**Tests.** `ConversionComparisonTest.valueOfARecursiveStepMustFitItsColumn`.
+**Tests.** `ConversionComparisonTest.valueOfARecursiveStepMustFitItsColumn` and, for that placeholder, `SqlKnownIssuesTest.indirectNullParameterOfAnAnchorIsText`.
 
 **Cost.** Such a query now fails, and needs a `CAST` in its anchor.

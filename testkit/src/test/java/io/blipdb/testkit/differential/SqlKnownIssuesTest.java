@@ -135,13 +135,37 @@ class SqlKnownIssuesTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE t (n INT(2) ZEROFILL, s TEXT AS (CONCAT('x', n)) STORED); INSERT INTO t (n) VALUES (5); ALTER TABLE t MODIFY n INT(4) ZEROFILL; SELECT s FROM t",
-                "CREATE TABLE t (n BIT(1)); INSERT INTO t VALUES (0); ALTER TABLE t MODIFY n ENUM('0', '1')",
                 "CREATE TABLE t (n INT); INSERT INTO t VALUES (1000); ALTER TABLE t ADD v TINYINT AS (n) VIRTUAL",
                 "CREATE TABLE t (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO t VALUES (0, 'b'), (0, 'a'); ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE; SELECT name FROM t ORDER BY id"
             })
     @ExpectedFailure(issue = "alter_table_conversion_differences", message = "MySQL: .*, BlipDB: ")
     void alterTableConvertsRowsAsMySqlDoes(String script) throws Exception {
         servers.assertSameResult(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIT(1)", "DECIMAL(3, 2)"})
+    @ExpectedFailure(
+            issue = "alter_to_enum_erases_unmatched_zero",
+            message = "MySQL: error 1265, BlipDB: \\d+ affected")
+    void alterTableRefusesAZeroThatIsNoMember(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (sold %s);
+                INSERT INTO seat VALUES (0);
+                ALTER TABLE seat MODIFY sold ENUM('0', '1')""".formatted(type));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT sale.*, ? AS note FROM sale", "SELECT * FROM (SELECT 1 AS id, 0 AS price, ? AS note) d"})
+    @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: \\[x], BlipDB: error 1406")
+    void indirectNullParameterOfAnAnchorIsText(String anchor) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price INT);
+                INSERT INTO sale VALUES (1, 0);
+                SET @note = NULL;
+                PREPARE query FROM "WITH RECURSIVE r AS (%s UNION ALL SELECT 2, 0, 'x' FROM r WHERE id = 1) SELECT MAX(note) FROM r";
+                EXECUTE query USING @note""".formatted(anchor));
     }
 
     @Test
