@@ -121,14 +121,14 @@ class ParentLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "whether the reader holds the parent")
+    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the error of the decrement.*but was: 0")
     void decrementByTheWriterOfAChildWaitsForOtherUncommittedChildren() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1)");
 
-        assertThat(startStatement(reader, DECREMENT_PARENT).isDone())
-                .as("whether the reader holds the parent")
-                .isFalse();
+        assertThat(cluster.awaitResult(reader.submitStatement(DECREMENT_PARENT)).errorNumber())
+                .as("the error of the decrement")
+                .isEqualTo(1205);
     }
 
     @Test
@@ -180,6 +180,8 @@ class ParentLockTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void childrenStayUnchangedUnderAConcurrentParentLock(int autocommit) {
+        // This caches the plans. Planning takes real time, in which the insert could overtake the lock or time out.
+        cluster.executeScript(reader, "BEGIN; " + LOCK_PARENT + "; " + COUNT_CHILDREN + " FOR UPDATE; COMMIT");
         cluster.executeScript(writer, "SET autocommit = " + autocommit);
         for (int delayMicros = 0; delayMicros <= 500; delayMicros += 50) {
             cluster.executeScript(writer, "DELETE FROM booking; COMMIT");
