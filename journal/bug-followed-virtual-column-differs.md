@@ -7,7 +7,7 @@
 **Cause.** Virtual columns are computed here, with MySQL's JSON functions, and their definitions are not checked.
 
 **Fix.** Equal values would need MariaDB's JSON functions, which work on the text. So replication stops instead: `RowEventTarget` compares each virtual value with the after-image,
-and `ALTER TABLE` of a table with rows may add only the expressions that are allowed for a stored column. `migrate check` already compares the rows of a dump.
+and `ALTER TABLE` of a table with rows may add only the expressions that are allowed for a stored column, or [a JSON member with equal values](bug-follower-stops-at-new-json-column.md). `migrate check` already compares the rows of a dump.
 
 **Cost.** Replication stops where it continued with other values, and at a new virtual column with an unlisted function even if its values would be equal. A `STORED` column takes the source's values.
 

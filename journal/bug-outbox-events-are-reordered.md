@@ -8,6 +8,7 @@
 
 **Fix.** `WritesetBuilder` orders the annotations by the write that inserted their row. Only the originating node does so, and no format changes.
 
-**Cost.** Each commit tests the keyspace of its writes once more. It was not measured.
+**Cost.** Each commit tests the keyspace of its writes once more. It was not measured. The search for an insertion is quadratic in how often a transaction inserts and deletes one key:
+in one run on loaded cores, a `COMMIT` after 40,000 such pairs took 8.0 s instead of 0.15 s.
 
 **Test.** `BinaryLogTest.rowsThatOneTransactionInsertsAndDeletesAreLoggedInTheOrderOfInsertion`.

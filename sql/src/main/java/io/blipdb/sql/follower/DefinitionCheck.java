@@ -82,7 +82,7 @@ final class DefinitionCheck {
                 expressions.checkExpressions(check.settings.isMariaDb());
                 expressions.checkSettings();
                 if (check.settings.isMariaDb()) {
-                    expressions.checkVirtualColumns();
+                    expressions.checkVirtualColumns(check::extractsEqualValues);
                 }
             }
         }
@@ -113,6 +113,23 @@ final class DefinitionCheck {
 
     private static boolean isVirtual(ColumnDefinition column) {
         return column.generatedAs() != null && !column.stored();
+    }
+
+    /** Returns whether the virtual {@code column} extracts a JSON member that has MariaDB's value in every row. */
+    private boolean extractsEqualValues(ColumnDefinition column) {
+        ExtractedMember member = ExtractedMember.parseExpression(Objects.requireNonNull(column.generatedAs()), table);
+        if (member == null) {
+            return false;
+        }
+        String operandName = table.getColumns().get(member.position()).name();
+        SqlType type = replicatedValues.resolveType(column);
+        return actions.stream().noneMatch(action -> switch (action) {
+                    case AlterAction.ChangeColumn change -> operandName.equalsIgnoreCase(change.oldName());
+                    case AlterAction.RenameColumn rename -> operandName.equalsIgnoreCase(rename.oldName());
+                    case AlterAction.DropColumn drop -> operandName.equalsIgnoreCase(drop.name());
+                    default -> action instanceof AlterAction.ConvertCharacterSet;
+                })
+                && !hasRow(row -> !member.hasEqualValue(row, type));
     }
 
     private void checkForeignKeys(SchemaStatement.AlterTable alter) {

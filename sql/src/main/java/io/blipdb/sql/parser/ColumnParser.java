@@ -93,8 +93,7 @@ final class ColumnParser {
             tokens.rejectUnsupported("the column attribute ", "SRID", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE");
         } while (acceptValueAttribute() || acceptConstraint() || acceptCollation() || acceptDescriptiveAttribute());
         for (IndexKind kind : indexKinds) {
-            constraints.add(
-                    new IndexDefinition(kind, null, List.of(new IndexedColumn(name, 0, false)), true, "", false));
+            constraints.add(new IndexDefinition(kind, null, List.of(new IndexedColumn(name, 0, false)), true, ""));
         }
         return new ParsedColumn(
                 new ColumnDefinition(

@@ -135,19 +135,12 @@ final class ConstraintParser {
         return true;
     }
 
-    static boolean isAtHashAlgorithm(TokenCursor tokens) {
-        return (tokens.isAt("USING") || tokens.isAt("TYPE")) && tokens.isAt(1, "HASH");
-    }
-
-    /** Parses the column list and the options of an index. {@code followsHashAlgorithm} tells whether USING HASH precedes them. */
-    static IndexDefinition parseIndexBody(
-            TokenCursor tokens, IndexKind kind, @Nullable String name, boolean followsHashAlgorithm) {
+    /** Parses the column list and the options of an index. */
+    static IndexDefinition parseIndexBody(TokenCursor tokens, IndexKind kind, @Nullable String name) {
         List<IndexedColumn> columns = tokens.parseParenthesizedList(ConstraintParser::parseIndexedColumn);
         boolean visible = true;
         String comment = "";
-        boolean usesHash = followsHashAlgorithm;
         while (true) {
-            usesHash |= isAtHashAlgorithm(tokens);
             if (tokens.accept("COMMENT")) {
                 comment = LiteralParser.parseString(tokens);
             } else if (tokens.isAt("IGNORED") || tokens.acceptSequence("NOT", "IGNORED")) {
@@ -157,7 +150,7 @@ final class ConstraintParser {
             } else if (TableOptionParser.acceptOption(tokens, "KEY_BLOCK_SIZE")) {
                 LiteralParser.parseLong(tokens);
             } else if (!acceptIndexAlgorithm(tokens)) {
-                return new IndexDefinition(kind, name, columns, visible, comment, usesHash);
+                return new IndexDefinition(kind, name, columns, visible, comment);
             }
         }
     }
@@ -172,9 +165,8 @@ final class ConstraintParser {
 
     private static IndexDefinition parseIndex(TokenCursor tokens, IndexKind kind, @Nullable String constraintName) {
         String indexName = NameParser.parseOptionalIdentifier(tokens);
-        boolean usesHash = isAtHashAlgorithm(tokens);
         acceptIndexAlgorithm(tokens);
-        return parseIndexBody(tokens, kind, indexName != null ? indexName : constraintName, usesHash);
+        return parseIndexBody(tokens, kind, indexName != null ? indexName : constraintName);
     }
 
     private static IndexedColumn parseIndexedColumn(TokenCursor tokens) {

@@ -232,13 +232,12 @@ final class SchemaParser {
         tokens.expect("INDEX");
         boolean ifNotExists = acceptIfNotExists(tokens);
         String name = NameParser.parseIdentifier(tokens);
-        boolean usesHash = ConstraintParser.isAtHashAlgorithm(tokens);
         ConstraintParser.acceptIndexAlgorithm(tokens);
         tokens.expect("ON");
         return completeIndexStatement(
                 tokens,
                 NameParser.parseTableName(tokens),
-                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name, usesHash)),
+                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name)),
                 ifNotExists);
     }
 

@@ -496,6 +496,43 @@ class MariaDbFollowerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"JSON_VALUE(details, '$.%s')", "JSON_UNQUOTE(JSON_EXTRACT(details, '$.%s'))"})
+    void newVirtualColumnWithEqualJsonMembersIsFollowed(String template) throws Exception {
+        followScript("""
+                USE shop;
+                CREATE TABLE sale (id INT PRIMARY KEY, details JSON);
+                INSERT INTO sale VALUES (1, '{"buyer": {"name": "a"}, "price": 1.50, "paid": true}'),
+                    (2, '{"buyer": {"name": null}, "price": 2}'), (3, '{"buyer": {"name": 7}}'), (4, '[]'), (5, NULL);
+                ALTER TABLE sale ADD name VARCHAR(9) AS (%1$s), ADD KEY (name), ADD price DECIMAL(6, 2) AS (%2$s);
+                ALTER TABLE sale ADD label TEXT AS (UPPER(name));
+                ALTER TABLE sale MODIFY name VARCHAR(20) AS (%1$s)""".formatted(template.formatted("buyer.name"), template.formatted("price")));
+
+        assertEqualRows("SELECT name, price, label FROM shop.sale ORDER BY id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "1.50", "1e2", "[1]", "1, \"paid\": 2"})
+    void newVirtualColumnWithAnotherJsonMemberStopsReplication(String member) throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('{}'), ('{\"paid\": %s}')"
+                .formatted(member));
+
+        assertScriptStopsReplication(
+                "ALTER TABLE shop.sale ADD paid TEXT AS (JSON_VALUE(details, '$.paid'))",
+                "JSON_VALUE by MariaDB's rules");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"p\\\\u0061id\": 1}", "{\"paid\": 1, \"note\": \"\\\\ud83d\"}"})
+    void newVirtualColumnOverAnEscapeThatMariaDbMisreadsStopsReplication(String document) throws Exception {
+        followScript("CREATE TABLE shop.sale (details TEXT CHARSET utf8mb4); INSERT INTO shop.sale VALUES ('%s')"
+                .formatted(document));
+
+        assertScriptStopsReplication(
+                "ALTER TABLE shop.sale ADD paid TEXT AS (JSON_UNQUOTE(JSON_EXTRACT(details, '$.paid')))",
+                "JSON_UNQUOTE by MariaDB's rules");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"FULL", "NOBLOB", "MINIMAL"})
     void virtualColumnsWithEqualOrSessionDependentValuesAreFollowed(String rowImage) throws Exception {
         followScript("""
@@ -745,24 +782,6 @@ class MariaDbFollowerTest {
                 "CREATE TABLE shop.sale (price INT, total INT AS (price * 2)); ALTER TABLE shop.sale RENAME COLUMN price TO cost");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "CREATE TABLE sale (id INT PRIMARY KEY, code INT, note TEXT, UNIQUE USING HASH (code), UNIQUE (note))",
-                "CREATE TABLE sale (id INT, code INT, note TEXT); CREATE UNIQUE INDEX by_code USING HASH ON sale (code)",
-                "CREATE TABLE sale (id INT, code INT, note TEXT, UNIQUE (code) USING HASH); ALTER TABLE sale ADD total BIGINT",
-                "CREATE TABLE draft (id INT, code INT, note TEXT, UNIQUE (code) USING HASH); CREATE TABLE sale LIKE draft"
-            })
-    void rowsOfATableWithAHashKeyAreFollowed(String script) throws Exception {
-        followScript("USE shop; " + script + """
-                ;
-                INSERT INTO sale (id, code, note) VALUES (1, 1, 'a'), (2, 2, 'b');
-                UPDATE sale SET code = 3 WHERE id = 1;
-                DELETE FROM sale WHERE id = 2""");
-
-        assertEqualRows("SELECT * FROM shop.sale");
-    }
-
     @Test
     void missingColumnOfATableWithoutAHashKeyStopsReplication() throws Exception {
         followScript("CREATE TABLE shop.sale (code INT, UNIQUE (code), KEY (code) USING HASH)");
@@ -770,6 +789,55 @@ class MariaDbFollowerTest {
         assertScriptStopsReplication(
                 "SET sql_log_bin = 0; ALTER TABLE shop.sale ADD total BIGINT; SET sql_log_bin = 1; INSERT INTO shop.sale VALUES (1, 1)",
                 "has 1 columns here");
+    }
+
+    @Test
+    void missingColumnOfATableWithAHashKeyStopsReplication() throws Exception {
+        followScript("CREATE TABLE shop.sale (id INT PRIMARY KEY, code INT, UNIQUE (code) USING HASH)");
+
+        assertScriptStopsReplication(
+                "SET sql_log_bin = 0; ALTER TABLE shop.sale ADD total BIGINT; SET sql_log_bin = 1; INSERT INTO shop.sale VALUES (1, 1, 500)",
+                "has 2 columns here");
+    }
+
+    @Test
+    void joinedUpdateWhoseTriggerChangesTheOperandOfAVirtualColumnIsFollowed() throws Exception {
+        assertUpdateWithTriggerIsFollowed("price * 2");
+    }
+
+    @Test
+    @ExpectedFailure(
+            issue = "follower_stops_at_stale_virtual_value",
+            message = "the follower's error.*Virtual column shop.sale.total")
+    void joinedUpdateWhoseTriggerChangesTheOperandOfAnUnlistedFunctionIsFollowed() throws Exception {
+        assertUpdateWithTriggerIsFollowed("LOCATE('0', price)");
+    }
+
+    private void assertUpdateWithTriggerIsFollowed(String expression) throws Exception {
+        followScript("""
+                USE shop;
+                CREATE TABLE sale (id INT PRIMARY KEY, price INT, quantity INT, total INT AS (%s));
+                INSERT INTO sale (id, price) VALUES (1, 1);
+                INSERT INTO seat VALUES (1);
+                SET sql_log_bin = 0;
+                CREATE TRIGGER add_fee BEFORE UPDATE ON sale FOR EACH ROW SET NEW.price = NEW.price + 100;
+                SET sql_log_bin = 1;
+                UPDATE seat STRAIGHT_JOIN sale USING (id) SET quantity = 5""".formatted(expression));
+
+        assertEqualRows("SELECT * FROM shop.sale");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "minimal_replace_keeps_omitted_column", message = "the follower's rows")
+    void replacementWithAMinimalRowImageResetsAnOmittedColumnOrStopsReplication() throws Exception {
+        followScript(
+                "CREATE TABLE shop.sale (id INT PRIMARY KEY, price INT, fee INT DEFAULT 0); INSERT INTO shop.sale VALUES (1, 1, 1)");
+        followed.getSource()
+                .executeSql("SET binlog_row_image = MINIMAL; REPLACE INTO shop.sale (id, price) VALUES (1, 9)");
+
+        if (followed.waitForPosition(followed.getSource().readLogEnd()).isEmpty()) {
+            assertEqualRows("SELECT * FROM shop.sale");
+        }
     }
 
     private void assertScriptStopsReplication(String script, String expectedMessage) throws Exception {

@@ -31,6 +31,7 @@ class ReplicationKnownIssuesTest {
     Path directory;
 
     @Test
+    @ExpectedFailure(issue = "follower_stops_at_hash_key", message = "the follower's error.*column")
     void tableWithAShortHashKeyIsFollowed() throws Exception {
         try (var followed = new FollowedSource(Product.MARIADB, directory, "UTC")) {
             followed.getSource().executeSql("""

@@ -16,12 +16,15 @@ import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.EqualConversions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Refuses an ALTER TABLE of a table with rows if it evaluates an expression whose result could differ on the other side of a
@@ -46,7 +49,7 @@ public final class ReplicatedExpressions {
     private final Set<String> recollatedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     private final List<String> fractionalTimeNames = new ArrayList<>();
-    private final Map<String, String> newVirtualTextsByColumn = new TreeMap<>();
+    private final List<ColumnDefinition> newVirtualColumns = new ArrayList<>();
     private final List<Column> keptStoredColumns = new ArrayList<>();
 
     public ReplicatedExpressions(Table table, List<AlterAction> actions) {
@@ -90,9 +93,34 @@ public final class ReplicatedExpressions {
         });
     }
 
-    /** Refuses a new virtual column that could give the existing rows other values than in MariaDB. */
-    public void checkVirtualColumns() {
-        newVirtualTextsByColumn.forEach((name, text) -> requireCommonSignatures(name, expandNodes(text)));
+    /**
+     * Refuses a new virtual column that could give the existing rows other values than in MariaDB. A generated operand has
+     * been checked on its own.
+     *
+     * @param hasEqualValues tells whether the table's rows show that a column with another expression is equal
+     */
+    public void checkVirtualColumns(Predicate<ColumnDefinition> hasEqualValues) {
+        for (ColumnDefinition column : newVirtualColumns) {
+            if (!hasEqualValues.test(column)) {
+                requireCommonSignatures(
+                        column.name(),
+                        TableExpressions.listNodes(
+                                requireNonNull(column.generatedAs()).text()));
+            }
+        }
+    }
+
+    /** Returns whether the generated {@code column} has MariaDB's value whenever its operands do, without any rounding. */
+    public static boolean isComputedAsInMariaDb(Column column, Table table) {
+        var signatures = new CommonSignatures(table.getColumns());
+        SqlType from = TableExpressions.bindSource(column, table.getColumns()).type();
+        SqlType to = column.type();
+        return (from.family() == to.family() || (from.isInteger() && to.kind() == TypeKind.DECIMAL))
+                && (from.kind() != TypeKind.DECIMAL || from.scale() <= to.scale())
+                && EqualConversions.findEqualValues(from, to).equals(EqualConversions.ALL_VALUES)
+                && TableExpressions.listNodes(requireNonNull(column.source().expression())).stream()
+                        .allMatch(node -> signatures.isCommon(node)
+                                && !CommonSignatures.getOperationName(node).equals("divide"));
     }
 
     private void requireCommonSignatures(String columnName, List<ExpressionNode> nodes) {
@@ -191,7 +219,7 @@ public final class ReplicatedExpressions {
             if (column.stored()) {
                 computedTexts.put(column.name(), generation.text());
             } else {
-                newVirtualTextsByColumn.put(column.name(), generation.text());
+                newVirtualColumns.add(column);
             }
         }
     }

@@ -142,12 +142,7 @@ public final class TableDraft {
     public void addElement(TableElement element, EvaluationContext context) {
         switch (element) {
             case ColumnDefinition column -> addColumn(createColumn(column, context));
-            case IndexDefinition index -> {
-                constraints.addIndex(index);
-                if (index.usesHash() && index.kind() == TableElement.IndexKind.UNIQUE) {
-                    declaredStorage = declaredStorage.withHashKey();
-                }
-            }
+            case IndexDefinition index -> constraints.addIndex(index);
             case ForeignKeyDefinition foreignKey -> constraints.addForeignKey(foreignKey, name);
             case CheckDefinition check -> constraints.addCheck(check, name);
         }

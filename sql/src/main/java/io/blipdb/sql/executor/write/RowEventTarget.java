@@ -8,6 +8,7 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.binder.table.ReplicatedExpressions;
 import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.binlog.RowEvent;
@@ -79,20 +80,13 @@ final class RowEventTarget {
                 .toList();
     }
 
-    /** MariaDB ends a row with a hidden BIGINT for each unique key that is long or USING HASH, which holds the hash of its value. */
+    /** MariaDB ends a row with a hidden BIGINT for each long unique key, which holds the hash of the key's value. */
     private boolean endsWithHashColumns() {
         byte[] types = tableMap.getColumnTypes();
         long longKeyCount = table.getIndexes().stream()
                 .filter(index -> IndexPart.isLongKey(index.parts(), table.getColumns()))
                 .count();
-        // MariaDB turns a short hash key into an ordinary one when it alters the table.
-        long maxKeyCount = table.getDefinition().declaredStorage().mayHaveHashKey()
-                ? table.getIndexes().stream()
-                        .filter(index -> index.unique() && !index.isPrimary())
-                        .count()
-                : longKeyCount;
-        return types.length >= positions.length + longKeyCount
-                && types.length <= positions.length + maxKeyCount
+        return types.length == positions.length + longKeyCount
                 && IntStream.range(positions.length, types.length)
                         .allMatch(index -> types[index] == ColumnType.LONGLONG.getCode());
     }
@@ -158,12 +152,17 @@ final class RowEventTarget {
         }
     }
 
-    /** MariaDB logs the values of virtual columns, and some of its functions give other results than MySQL's. */
+    /**
+     * MariaDB logs the values of virtual columns, and some of its functions give other results than MySQL's. A logged value
+     * can precede a trigger's change, so only the columns that can differ are compared.
+     */
     private void requireEqualVirtualValues(@Nullable Object[] row, BitSet columns, @Nullable Object[] image) {
         if (comparedVirtualColumns == null) {
             comparedVirtualColumns = IntStream.range(0, positions.length)
                     .filter(index -> isVirtual(table.getColumns().get(positions[index]))
-                            && hasFixedValue(table.getColumns().get(positions[index])))
+                            && hasFixedValue(table.getColumns().get(positions[index]))
+                            && !ReplicatedExpressions.isComputedAsInMariaDb(
+                                    table.getColumns().get(positions[index]), table))
                     .collect(BitSet::new, BitSet::set, BitSet::or);
         }
         for (int index = comparedVirtualColumns.nextSetBit(0);

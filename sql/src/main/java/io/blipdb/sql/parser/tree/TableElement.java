@@ -52,12 +52,7 @@ public sealed interface TableElement {
     }
 
     record IndexDefinition(
-            IndexKind kind,
-            @Nullable String name,
-            List<IndexedColumn> columns,
-            boolean visible,
-            String comment,
-            boolean usesHash)
+            IndexKind kind, @Nullable String name, List<IndexedColumn> columns, boolean visible, String comment)
             implements TableElement {}
 
     /** NO_ACTION also stands for an absent clause. */
