@@ -3,8 +3,6 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -78,21 +76,18 @@ class DefinitionKnownIssuesTest {
     }
 
     @Test
-    void statementBehindASchemaChangeTimesOut() {
+    void statementBehindASchemaChangeTimesOut() throws InterruptedException {
         SimulatedConnection waiter = cluster.openConnection(0);
-        String connectionId = queryValues(waiter, "SELECT CONNECTION_ID()").getFirst();
         cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY); INSERT INTO shop.sale VALUES (1)");
         startPausedChange("ALTER TABLE shop.sale MODIFY id DECIMAL(10)");
         cluster.executeStatement(waiter, "SET lock_wait_timeout = 1");
 
         CompletableFuture<Response> change = waiter.submitStatement("ALTER TABLE shop.sale ADD note INT");
-        // The statement polls in real time. KILL QUERY ends its wait if lock_wait_timeout has not.
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        while (!change.isDone() && stopwatch.elapsed().toSeconds() < 10) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        // The statement polls in real time, so only the class's timeout limits this wait.
+        while (!change.isDone()) {
+            Thread.sleep(Duration.ofMillis(20));
             cluster.runUntil(change::isDone, Duration.ofMillis(20));
         }
-        cluster.executeStatement(holder, "KILL QUERY " + connectionId);
 
         assertThat(cluster.awaitResult(change).errorNumber())
                 .as("the error of the waiting statement")
