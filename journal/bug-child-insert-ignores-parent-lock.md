@@ -22,6 +22,7 @@ For it `CascadeGuard` now checks every deletion of a key, whatever the statement
 uncertified read, or if the certification window no longer tells. A guarded delta needs no guard, since the later reads of its transaction are certified.
 
 **Remains.** In that exception a count can miss an uncommitted child. If the child's writer also updates the parent, it commits later and sees both.
+An independent test showed that the exception also follows an `INSERT IGNORE` of the existing parent.
 
 **Test.** `WriteSourceTest.insertWaitsForTheLockOfItsParent`, `UpdatedParentDeletionTest` and `ParentLockTest`, whose expected failure shows the rest.
 

@@ -14,7 +14,7 @@ public final class PreemptibleLocks {
         return Access.ofKey(AccessKind.EXCLUSIVE, key, 0);
     }
 
-    static boolean isPreemptible(Access lock) {
+    public static boolean isPreemptible(Access lock) {
         return lock.kind() == AccessKind.EXCLUSIVE && lock.end() == null && lock.columnMask() == 0;
     }
 }

@@ -97,8 +97,11 @@ final class SharedLockTable {
                     (lock.holder.transactionId == transactionId ? ownLocks : locks).add(lock);
                 }
             });
-            // Such a waiter evaluates its guard again after this transaction has ended.
+            Map<LockHolder, Long> lastArrivalNumbers = new LinkedHashMap<>();
+            locks.forEach(lock -> lastArrivalNumbers.merge(lock.holder, lock.arrivalNumber, Math::max));
+            // Such a waiter evaluates its last guard again after this transaction has ended.
             locks.removeIf(lock -> lock.holder.awaitedLock != null
+                    && lock.arrivalNumber == lastArrivalNumbers.getOrDefault(lock.holder, 0L)
                     && ownLocks.stream()
                             .anyMatch(own -> Arrays.equals(own.access.key(), lock.holder.awaitedLock.access.key())));
             return locks;

@@ -103,7 +103,7 @@ final class TransactionData implements TransactionLocks.Statement {
             boolean awaitsInserts) {
         if (policy == LockWaitPolicy.SKIP_LOCKED) {
             locks.preferLatestSnapshot();
-            locks.getClaims().skipsLockedRows = true;
+            locks.recordSkippingRead();
         }
         reserveReadMemory();
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {

@@ -342,9 +342,15 @@ final class TransactionLocks {
         }
     }
 
+    /** Records a SKIP LOCKED read. The rows that it omits are not certified. */
+    void recordSkippingRead() {
+        claims.skipsLockedRows = true;
+        cascadeGuard.recordUncertifiedRead();
+    }
+
     RowReservation beginReservation(long rowCount, AccessKind kind) {
         preferLatestSnapshot();
-        claims.skipsLockedRows = true;
+        recordSkippingRead();
         return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
     }
 
@@ -576,7 +582,7 @@ final class TransactionLocks {
     }
 
     private boolean tryLockKey(Access access) {
-        claims.skipsLockedRows = true;
+        recordSkippingRead();
         Availability availability = getAvailability(access);
         if (availability == Availability.UNKNOWN) {
             awaitOrRestart(requestAvailableLocks(LockSets.takeRequest(List.of(access)), 1, getStatementSeqno()));
@@ -595,7 +601,7 @@ final class TransactionLocks {
         if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
-        if (deniedLocks == null || !deniedLocks.contains(access) || awaitTableLock(access)) {
+        if (deniedLocks == null || !deniedLocks.contains(access) || (!hasLockedRow(access) && awaitTableLock(access))) {
             claims.immediateLocks.add(access);
         } else if (access.end() == null) {
             throw refuseLockedRow();
@@ -603,6 +609,17 @@ final class TransactionLocks {
             claimBetweenAbsentKeys(access);
         }
         return false;
+    }
+
+    /** Returns whether another transaction's lock on a key of {@code access} fails NOWAIT, with or without a table lock. */
+    private boolean hasLockedRow(Access access) {
+        return manager.listKeyLocks(settings.getLockOwner(), access).stream()
+                .anyMatch(lock ->
+                        !PreemptibleLocks.isPreemptible(lock) && (access.end() == null || !isAbsentKeyLock(lock)));
+    }
+
+    private boolean isAbsentKeyLock(Access lock) {
+        return hasInsertLocks() && !InsertLocks.isInsertLock(lock) && snapshot.readValue(lock.key()) == null;
     }
 
     /** Returns {@code access} for each former keyspace in which another transaction holds a conflicting lock. */
@@ -629,7 +646,7 @@ final class TransactionLocks {
     private void claimBetweenAbsentKeys(Access range) {
         Set<byte[]> absentKeys = new TreeSet<>(Arrays::compareUnsigned);
         for (Access lock : manager.listKeyLocks(settings.getLockOwner(), range)) {
-            if (!hasInsertLocks() || InsertLocks.isInsertLock(lock) || snapshot.readValue(lock.key()) != null) {
+            if (!isAbsentKeyLock(lock)) {
                 throw refuseLockedRow();
             }
             absentKeys.add(lock.key());

@@ -51,6 +51,29 @@ class ContentionKnownIssuesTest {
     }
 
     @Test
+    void nowaitIgnoresAnUpdateLockWhileLockTablesWaits() {
+        String read = "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT sold FROM shop.event WHERE id = 2";
+        createContention(read + "; UPDATE shop.event SET sold = ABS(sold) + 1 WHERE id = 2; COMMIT");
+        SimulatedConnection holder = cluster.openConnection(1);
+        cluster.executeScript(holder, "BEGIN; SELECT id FROM shop.event WHERE id = 1 FOR UPDATE");
+        SimulatedConnection reader = cluster.openConnection(0);
+        cluster.executeScript(reader, read);
+        SimulatedConnection locker = cluster.openConnection(2);
+        CompletableFuture<Response> tableLock = locker.submitStatement("LOCK TABLES shop.event READ");
+        awaitLockWaits(1);
+
+        CompletableFuture<Response> claim =
+                cluster.openConnection(1).submitStatement("SELECT id FROM shop.event WHERE id = 2 FOR UPDATE NOWAIT");
+        cluster.runUntil(claim::isDone, Duration.ofMillis(100));
+        cluster.executeScript(reader, "COMMIT");
+        cluster.executeScript(holder, "COMMIT");
+        assertThat(cluster.awaitResult(tableLock).errorNumber()).isZero();
+        cluster.executeScript(locker, "UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(claim).listKeys()).containsExactly("2");
+    }
+
+    @Test
     void incrementsOfOneRowDoNotDeadlockAfterALongWait() {
         List<SimulatedConnection> buyers = List.of(cluster.openConnection(0), cluster.openConnection(1));
         SimulatedConnection holder = cluster.openConnection(2);

@@ -155,6 +155,18 @@ class HotCounterTest {
     }
 
     @Test
+    void secondSaleOfAHolderCountsTheEarlierSaleOfItsWaiter() {
+        cluster.executeScript(second, formatSale(1));
+        CompletableFuture<Response> waitingSale = first.submitStatement(formatSale(1));
+        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+        assertThat(waitingSale).isNotDone();
+
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(1))).errorNumber())
+                .as("the sale of a fourth unit")
+                .isIn(1205, 1213);
+    }
+
+    @Test
     void saleThatMatchesNoRowAfterItsWaitReleasesTheReservation() {
         CompletableFuture<Response> waitingSale = second.submitStatement(formatSale(2));
         cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));

@@ -120,6 +120,60 @@ class MissingLockKnownIssuesTest {
         assertThat(cluster.awaitResult(commit).errorNumber()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"READ, id = 1", "READ, id > 0", "WRITE, id = 1"})
+    void nowaitRefusesALockedRowWithoutWaitingForATableLock(String lockType, String condition) {
+        cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; BEGIN");
+        CompletableFuture<Response> tableLock =
+                cluster.openConnection(2).submitStatement("LOCK TABLES shop.event " + lockType);
+        awaitLockWaits(1);
+
+        CompletableFuture<Response> read =
+                second.submitStatement("SELECT id FROM event WHERE " + condition + " FOR UPDATE NOWAIT");
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+
+        assertThat(read).isDone();
+        assertThat(cluster.awaitResult(read).errorNumber()).isEqualTo(3572);
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(tableLock).errorNumber()).isZero();
+    }
+
+    @Test
+    void nowaitRefusesALockedRowWhileLockTablesWaits() {
+        assertThat(readBehindTableLock("id = 1 FOR UPDATE NOWAIT").errorNumber())
+                .as("the error of NOWAIT")
+                .isEqualTo(3572);
+    }
+
+    @Test
+    void skipLockedClosesNoLockCycleWhileLockTablesWaits() {
+        Response read = readBehindTableLock("id > 0 FOR UPDATE SKIP LOCKED");
+
+        assertThat(read.errorNumber()).as("the error of SKIP LOCKED").isZero();
+        assertThat(read.listKeys()).containsExactly("2");
+    }
+
+    /** Reads events in a transaction for which the holder of event 1 waits, while LOCK TABLES waits for that holder. */
+    private Response readBehindTableLock(String condition) {
+        cluster.executeScript(first, "SET innodb_lock_wait_timeout = 1000; BEGIN");
+        cluster.executeScript(first, "SELECT id FROM event WHERE id = 1 FOR UPDATE");
+        cluster.executeScript(second, "BEGIN; SELECT id FROM booking WHERE id = 9 FOR UPDATE");
+        CompletableFuture<Response> rowLock = first.submitStatement("SELECT id FROM booking WHERE id = 9 FOR UPDATE");
+        awaitLockWaits(1);
+        CompletableFuture<Response> tableLock =
+                cluster.openConnection(2).submitStatement("LOCK TABLES shop.event READ");
+        awaitLockWaits(2);
+
+        Response read = cluster.awaitResult(second.submitStatement("SELECT id FROM event WHERE " + condition));
+
+        cluster.executeScript(second, "ROLLBACK");
+        assertThat(cluster.awaitResult(rowLock).errorNumber()).isZero();
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(tableLock).errorNumber()).isZero();
+        return read;
+    }
+
     private void awaitLockWaits(int waitCount) {
         assertThat(cluster.waitUntil(() -> cluster.getTransactionManager(1)
                                 .listLockWaits(waitCount)

@@ -75,6 +75,29 @@ class UpdatedParentDeletionTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "booking b WHERE event_id = 1 FOR UPDATE",
+                "booking b WHERE event_id = 1 FOR SHARE",
+                "booking b WHERE id = 1 FOR UPDATE",
+                "booking b STRAIGHT_JOIN event e ON e.id = b.id WHERE b.event_id = 1 FOR UPDATE"
+            })
+    void cascadeKeepsAChildThatSkipLockedMissed(String source) {
+        createSchema("id", "CASCADE");
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(deleter, UPDATE_PARENT);
+        assertThat(cluster.executeScript(deleter, "SELECT b.id FROM " + source + " SKIP LOCKED")
+                        .listKeys())
+                .isEmpty();
+        cluster.executeScript(writer, "COMMIT");
+
+        assertThat(cluster.awaitResult(deleter.submitStatement(DELETE_PARENT)).errorNumber())
+                .as("the error of the cascade")
+                .isEqualTo(1213);
+        assertThat(cluster.executeScript(writer, COUNT_CHILDREN).listKeys()).containsExactly("1");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void cascadeWithoutAnOutdatedReadNeedsNoReplay(boolean countsChildren) {
         createSchema("id", "CASCADE");
