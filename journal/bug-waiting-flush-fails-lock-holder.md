@@ -22,6 +22,9 @@ Twelve clients on three nodes locked their own rows of three tables, with 10 ms 
 
 So the first attempt, without the markers, starved the statement. With them each took under a second. Granting a row lock beside the table lock was not built, because certification would reject its write.
 
+An independent test of that fix found that a holder's `SKIP LOCKED` or `NOWAIT` on an earlier table still starved the statement. Such a read waits on the table's own marker, so the cycle remained
+and every attempt failed. That marker is now deferred with its table lock.
+
 **Test.** `WaitingFlushTest`, whose lock holder got 1213 before.
 
 **Cost.** A new rule of the lock table. While any reservation or marker exists, a transaction's first request makes one more lookup for each lock. Speed: not measured separately.

@@ -28,6 +28,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -423,13 +424,19 @@ final class LockTable {
     }
 
     private void deferTableLocks(LockHolder reader) {
-        List<Lock> tableLocks = reader.grantedLocks.stream()
+        List<Lock> deferredLocks = reader.grantedLocks.stream()
                 .filter(TableReadLocks::isTableReadLock)
                 .toList();
-        reader.grantedLocks.removeIf(TableReadLocks::isTableReadLock);
+        Set<Access> tableMarkers = deferredLocks.stream()
+                .map(lock -> TableReadLocks.createTableMarker(lock.access))
+                .collect(Collectors.toSet());
+        // SKIP LOCKED and NOWAIT wait for the table marker, so a cycle through it would outlast the table lock.
+        Predicate<Lock> isDeferred = lock -> TableReadLocks.isTableReadLock(lock) || tableMarkers.contains(lock.access);
+        reader.grantedLocks.stream().filter(isDeferred).forEach(this::removeLock);
+        reader.grantedLocks.removeIf(isDeferred);
         List<Access> remainingLocks = new ArrayList<>(reader.remainingLocks);
-        for (Lock lock : tableLocks) {
-            removeLock(lock);
+        for (Lock lock : deferredLocks) {
+            remainingLocks.add(TableReadLocks.createTableMarker(lock.access));
             remainingLocks.add(lock.access);
             Access marker = TableReadLocks.createDeferralMarker(lock.access);
             if (!isHeld(reader.transactionId, marker)) {

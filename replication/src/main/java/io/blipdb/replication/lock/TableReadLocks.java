@@ -25,13 +25,16 @@ final class TableReadLocks {
                                 || Keys.getKeyspaceId(lock.access.key()) == Keys.RESERVATION_KEYSPACE_ID);
     }
 
+    static Access createTableMarker(Access access) {
+        return ReservationLocks.createTableMarker(Keys.getKeyspaceId(access.key()));
+    }
+
     /**
      * Returns the lock that replaces a deferred table lock on the keyspace of {@code access}. Only a transaction's first
      * request waits for it, so the transactions that hold locks can finish, and new ones cannot starve the reader.
      */
     static Access createDeferralMarker(Access access) {
-        byte[] tableMarkerKey = ReservationLocks.createTableMarker(Keys.getKeyspaceId(access.key()))
-                .key();
+        byte[] tableMarkerKey = createTableMarker(access).key();
         return RowLockMode.INCREMENT.createLock(Bytes.concat(tableMarkerKey, new byte[1]), null);
     }
 

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that run while FLUSH TABLES WITH READ LOCK waits for a row lock in another table. */
 @Timeout(300)
@@ -75,10 +77,13 @@ class WaitingFlushTest {
     }
 
     /** Otherwise overlapping transactions could starve the FLUSH. */
-    @Test
-    void newTransactionDoesNotPassWithTheLockHolder() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"INSERT INTO shop.job VALUES (3)", "SELECT id FROM shop.job WHERE id = 2 FOR UPDATE SKIP LOCKED"
+            })
+    void newTransactionDoesNotPassWithTheLockHolder(String statement) {
         CompletableFuture<Response> flush = startFlush();
-        cluster.executeStatement(holder, "INSERT INTO shop.job VALUES (3)");
+        cluster.executeStatement(holder, statement);
         cluster.executeStatement(worker, "BEGIN");
 
         CompletableFuture<Response> deletion = worker.submitStatement("DELETE FROM shop.job WHERE id = 1");
