@@ -15,4 +15,4 @@ A transaction that began `WITH CONSISTENT SNAPSHOT` had no lock owner id, and no
 
 **Tests.** `OrphanedLockTest.disconnectDuringACutReleasesRowLocks`, `disconnectReleasesTheRowLockOfALostResponse`, `abortedTransactionKeepsItsLocksUntilItsError` and `rollbackAfterACrashReleasesTheLocksOfAnUnmovableTransaction`.
 
-**Cost.** A disconnect on a failing channel costs a fence and a replay. The locks of a routed `WITH CONSISTENT SNAPSHOT` transaction outlast its node's restart like those of other routed transactions.
+**Cost.** A disconnect on a failing channel costs a fence and a takeover. The locks of a routed `WITH CONSISTENT SNAPSHOT` transaction outlast its node's restart like those of other routed transactions.

@@ -42,6 +42,7 @@ final class SessionResumer {
     private final Consumer<Result> resultHandler;
     private boolean isProbe;
     private boolean isReplayingStatements;
+    private boolean isReplaySkipped;
 
     SessionResumer(Connection connection, ResumedSession resumed, Consumer<Result> resultHandler) {
         this.connection = connection;
@@ -69,6 +70,11 @@ final class SessionResumer {
             }
             replayNextRequest();
         });
+    }
+
+    /** Replays no further request, because the session will be closed. The latest status identifies its row locks. */
+    void skipReplay() {
+        isReplaySkipped = true;
     }
 
     /** Makes a probe whose replay was the same the connection's session. The result handler is then called again. */
@@ -110,6 +116,11 @@ final class SessionResumer {
 
     private void replayNextRequest() {
         if (!requests.hasNext()) {
+            finishResumption(Result.RESUMED);
+            return;
+        }
+        if (isReplaySkipped) {
+            migration.importStatus(decodeStatus().session());
             finishResumption(Result.RESUMED);
             return;
         }

@@ -395,7 +395,9 @@ final class StreamTransport implements Transport {
     /** The previous node keeps the locks for a takeover, so only a completed resumption can release them. */
     private void closeAfterTakeover() {
         isCloseDeferred = resumer != null && !resumer.isProbe();
-        if (!isCloseDeferred) {
+        if (isCloseDeferred) {
+            requireNonNull(resumer).skipReplay();
+        } else {
             endStream();
         }
     }

@@ -3,6 +3,7 @@ package io.blipdb.testkit.routing;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
@@ -12,6 +13,7 @@ import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,27 @@ class OrphanedLockTest {
         assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
                 .as("the free rows")
                 .containsExactly("1");
+    }
+
+    /** A replay would keep the locks for as long as its statements take. The INSERT makes a replay a counted mismatch. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DO GET_LOCK('job', 0); BEGIN", "BEGIN; DO GET_LOCK('job', 0)"})
+    void disconnectDuringACutReleasesLocksWithoutAReplay(String begin) {
+        SimulatedClient holder = router.openClient();
+        for (String statement : Splitter.on("; ").split(begin + "; " + LOCK_QUERY)) {
+            router.executeRequest(holder, statement);
+        }
+        router.executeRequest(holder, "SELECT COUNT(*) FROM shop.seat");
+        router.executeRequest(router.openClient(), "INSERT INTO shop.seat VALUES (2)");
+        SimulatedNode node = router.findNode(holder);
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(node.getId()).requests());
+        holder.disconnect();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(countReplayMismatches()).as("the replays of the count").isZero();
+        SimulatedClient other = router.openClient();
+        assertThat(router.executeRequest(other, LOCK_QUERY)).as("the free rows").containsExactly("1");
+        assertThat(router.executeRequest(other, "SELECT IS_FREE_LOCK('job')")).containsExactly("1");
     }
 
     @Test
@@ -198,6 +221,13 @@ class OrphanedLockTest {
             cluster.getProcess(node.getId()).waitForWorkers();
         }
         return ProcessFaults.pauseNode(node);
+    }
+
+    private long countReplayMismatches() {
+        return IntStream.range(0, 3)
+                .mapToObj(nodeId -> cluster.getProcess(nodeId).getEngine().getStatusVariables())
+                .mapToLong(status -> Long.parseLong(status.get("blipdb_replay_mismatches")))
+                .sum();
     }
 
     private static long countLockRequests(SimulatedNode node) {
