@@ -1,4 +1,4 @@
-# An attempt on a named lock can close its moving holder (open)
+# An attempt on a named lock can close its moving holder
 
 **Found by** an independent test of the router's fixes.
 
@@ -8,6 +8,8 @@ with "The session has lost one of its named locks" in the log, although no other
 **Cause.** `NamedLockService.tryAcquireLocks` claims the name on its node for the duration of every attempt, also one that will fail. A takeover on that node meanwhile gets no claim,
 and `SessionLocks.takeOverLocks` reports the lock as lost without reading its row.
 
-**Open.** No fix was tried. The takeover could repeat its attempt while the row still names its connection.
+**Fix.** `NamedLockService.tryTakeOverLocks` repeats the attempt every millisecond while the rows still name its connection.
 
-**Test.** `NamedLockTakeoverTest.takeoverSucceedsDuringAFailingAttemptOfAnotherSession`, expected to fail.
+**Test.** `NamedLockTakeoverTest.takeoverSucceedsDuringAFailingAttemptOfAnotherSession`. Six of six pauses on real processes now kept the connection and its lock.
+
+**Cost.** A failed takeover reads its rows once more. The takeover has no priority, so attempts that leave no gap would delay it until the rows expire.

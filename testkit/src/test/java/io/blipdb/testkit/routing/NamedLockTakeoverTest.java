@@ -10,7 +10,6 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.lock.SessionLocks;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
@@ -53,7 +52,6 @@ class NamedLockTakeoverTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "contended_named_lock_closes_moved_session", message = "the result of the takeover")
     void takeoverSucceedsDuringAFailingAttemptOfAnotherSession() {
         assertThat(takeOverLock(true)).as("the result of the takeover").isTrue();
     }

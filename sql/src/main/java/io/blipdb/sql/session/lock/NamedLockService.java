@@ -51,6 +51,8 @@ public final class NamedLockService implements AutoCloseable {
     /** How long the rows of a session that has left this node remain for another node to take over. */
     private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final Duration TAKEOVER_RETRY_INTERVAL = Duration.ofMillis(1);
+
     /** A local session's right to a name. Its {@code acquisitionNumber} is 0 until the row is written. */
     private record Claim(SessionLocks owner, long acquisitionNumber) {}
 
@@ -126,6 +128,21 @@ public final class NamedLockService implements AutoCloseable {
                     }
                     return areAvailable;
                 }));
+    }
+
+    /**
+     * Acquires the locks {@code names} if their rows still name the connection of {@code owner}. It repeats an attempt that
+     * has met the pending claim of another session, whose own attempt fails while those rows are valid.
+     */
+    boolean tryTakeOverLocks(Collection<String> names, SessionLocks owner) {
+        while (!tryAcquireLocksIf(names, owner, (transaction, name) -> wasLastAcquiredBy(transaction, name, owner))) {
+            if (!transactionManager.executeBlocking(
+                    transaction -> names.stream().allMatch(name -> wasLastAcquiredBy(transaction, name, owner)))) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(TAKEOVER_RETRY_INTERVAL);
+        }
+        return true;
     }
 
     /**

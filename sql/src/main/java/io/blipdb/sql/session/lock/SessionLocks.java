@@ -131,10 +131,7 @@ public final class SessionLocks {
                         .filter(name -> !acquisitionCounts.containsKey(name))
                         .toList(),
                 this);
-        boolean isTakenOver = tryAcquireLocks(
-                names,
-                () -> service.tryAcquireLocksIf(
-                        names, this, (transaction, name) -> service.wasLastAcquiredBy(transaction, name, this)));
+        boolean isTakenOver = tryAcquireLocks(names, () -> service.tryTakeOverLocks(names, this));
         if (isTakenOver) {
             acquisitionCounts.forEach(heldNames::setCount);
         }
