@@ -269,6 +269,21 @@ class DifferentialTest {
     }
 
     @Test
+    void deletionWithAConstantSortKeyPassesACascadedRow() throws IOException {
+        List<String> statements = new ArrayList<>(
+                List.of(
+                        "CREATE TABLE t (id INT PRIMARY KEY, p INT, v INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)"));
+        for (String condition : List.of("v BETWEEN 1 AND 1", "v IN (SELECT 1)", "v = ANY (SELECT 1)")) {
+            statements.addAll(List.of(
+                    "INSERT INTO t VALUES (1, NULL, 1), (2, 1, 1), (3, NULL, 1), (4, NULL, 2)",
+                    "DELETE FROM t WHERE " + condition + " ORDER BY v, id LIMIT 100",
+                    "SELECT id FROM t ORDER BY id",
+                    "DELETE FROM t"));
+        }
+        compareScript("constant_sort_key", statements.toArray(String[]::new));
+    }
+
+    @Test
     @ExpectedFailure(issue = "sorted_delete_passes_cascaded_row", message = "(?s)1 differences.*DELETE FROM t")
     void sortedDeletionWithoutALimitEndsAtACascadedRow() throws IOException {
         compareScript(

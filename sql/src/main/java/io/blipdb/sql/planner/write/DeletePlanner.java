@@ -97,6 +97,8 @@ final class DeletePlanner {
                     default -> false;
                 };
             case ExpressionNode.InList in -> in.values().size() == 1;
+            // MySQL simplifies equal limits, and a subquery of one row, to an equality.
+            case ExpressionNode.Between _, ExpressionNode.InSubquery _, ExpressionNode.QuantifiedComparison _ -> true;
             default -> node instanceof ExpressionNode.IsNull;
         };
     }
