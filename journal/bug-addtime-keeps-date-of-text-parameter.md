@@ -7,11 +7,9 @@ As the amount of another `ADDTIME` it gives NULL. Release 0.2.0 has the bug.
 
 **Cause.** MySQL converts that parameter to TIME. [The fix for nested calls](bug-nested-addtime-of-parameter-is-null.md) covers only parameters of a temporal type.
 
-**Fix.** Unless that placeholder is a DATE, the result is the time of day of the sum. MySQL still shows the date if the result is read as a string, which `TimeWithDateText` reproduces.
-A placeholder with a date as the second argument gives NULL, or a number of days if it is a DATE and the result a time. With any placeholder there, the result has six fractional digits.
+**Fixed in part.** A placeholder with a date as the second argument gives NULL, or a number of days if it is a DATE and the result a time. With any placeholder there, the result has six fractional digits.
 
-**Rejected.** Converting the parameter to TIME before the addition: `SUBTIME` across midnight became negative, and `CONCAT` lost the date.
+**Open.** Two fixes of the first argument failed. Converting it to TIME made `SUBTIME` across midnight negative, and `CONCAT` lost the date. A sum of type TIME whose text has the date
+[broke comparisons](bug-addtime-parameter-compares-with-today.md), and was undone.
 
-**Tests.** `additionToAParameterIsATimeWhoseTextHasTheDate` and `parameterWithADateIsTheTimeIntervalOfMySql` in `ConversionComparisonTest`.
-
-**Cost.** An application that relied on the date needs `ADDTIME(CAST(? AS DATETIME), time)`, as on MySQL.
+**Tests.** `parameterWithADateIsTheTimeIntervalOfMySql` in `ConversionComparisonTest`. Its `additionToAParameterIsATimeWhoseTextHasTheDate` and `sumOfADateParameterIsNotATimeInterval` are expected to fail.

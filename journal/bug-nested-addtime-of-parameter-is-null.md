@@ -6,8 +6,8 @@
 
 **Cause.** Since [the fix of computed amounts](bug-addtime-accepts-conditional-datetime.md), the date of a nested `ADDTIME` or `SUBTIME` makes it an invalid amount. For MySQL, that of a placeholder is a time.
 
-**Fix.** Such a call [has the type TIME](bug-addtime-keeps-date-of-text-parameter.md), unless its parameter is a DATE.
+**Fix.** `TimeAmounts` leaves out such a call if its first argument is a placeholder.
 
 **Tests.** `FunctionParameterComparisonTest.timeThatIsComputedFromADateTimeParameterIsAnInterval`.
 
-**Cost.** None is known.
+Cost: as before that earlier fix, a DATE parameter counts as midnight there, where MySQL gives NULL. That is part of [an open bug](bug-addtime-keeps-date-of-text-parameter.md).

@@ -64,7 +64,13 @@ final class TimeAmounts {
                         || keepsDate(item.expression());
             case ExpressionNode.FunctionCall call ->
                 switch (Ascii.toLowerCase(call.name())) {
-                    case "addtime", "subtime", "str_to_date" -> true;
+                    // MySQL derives the type TIME for a placeholder.
+                    case "addtime", "subtime" ->
+                        call.arguments().stream()
+                                .limit(1)
+                                .noneMatch(first -> first instanceof ExpressionNode.Parameter parameter
+                                        && parameter.isPlaceholder());
+                    case "str_to_date" -> true;
                     default -> false;
                 };
             default -> false;

@@ -50,9 +50,6 @@ public final class Coercions {
                 && selection.hasPlaceholderResult()) {
             return selection.convertPlaceholders(target);
         }
-        if (operand instanceof TimeWithDateText sum && target.isString()) {
-            return coerceTo(sum.text(), target);
-        }
         if (operand instanceof TemporalText temporal && target.isNumeric()) {
             return coerceTo(temporal.removeSeparators(), target);
         }

@@ -31,9 +31,13 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
      * so a T can precede its time of day, unlike in other text.
      */
     public static Expression normalizeIsoDateTime(Expression operand) {
-        if (!isPlaceholder(operand) || operand.type().family() != TypeFamily.STRING) {
-            return operand;
-        }
+        return isPlaceholder(operand) && operand.type().family() == TypeFamily.STRING
+                ? normalizeIsoText(operand)
+                : operand;
+    }
+
+    /** Replaces each value of the text {@code operand} that is a date with a T by the standard text of that DATETIME. */
+    public static Expression normalizeIsoText(Expression operand) {
         return Derivation.of(operand.type()).apply(Operand.asValue(operand), (value, context) -> {
             String text = (String) value;
             if (!text.contains("T")) {

@@ -133,6 +133,7 @@ class GeneratedTextTest {
                 "ISNULL(DATE(sold_at))|0",
                 "ISNULL(JSON_VALUE(JSON_QUOTE(CONCAT(id, '.5')), '$' RETURNING SIGNED))|0",
                 "ISNULL(DATE(CONCAT('20260102T03040', id, 'Z')))|0",
+                "1 - ISNULL(TIMEDIFF(CONCAT('2026-01-02T03:04:0', id), TIMESTAMP '2026-01-02 03:00:00'))|0",
                 "HOUR(CONCAT('20260102T0', id, '0405'))|838",
                 "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id|0",
                 "ISNULL(ADDTIME(MAKEDATE(2026, id), MAKEDATE(2026, id) + INTERVAL 1 HOUR))|0"

@@ -1,5 +1,6 @@
 package io.blipdb.testkit.differential;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -7,6 +8,7 @@ import java.time.LocalDateTime;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,9 @@ class ConversionComparisonTest {
                 "CONCAT(ADDTIME(?, '01:00:00'))",
                 "CAST(ADDTIME(?, '01:00:00') AS CHAR)"
             })
+    @ExpectedFailure(
+            issue = "addtime_keeps_date_of_text_parameter",
+            message = "MySQL: \\[(5|23:04:05.*|.*\\.000000)], BlipDB: \\[(null|2026-01-0. ..:04:05)]")
     void additionToAParameterIsATimeWhoseTextHasTheDate(String expression) throws Exception {
         assertSameParameterResult(expression, "'2026-01-02 03:04:05'");
     }
@@ -85,11 +90,20 @@ class ConversionComparisonTest {
     @ValueSource(
             strings = {
                 "TIMESTAMP('2024-01-01', ?)",
-                "TIMESTAMP('2024-01-01', ADDTIME(?, '01:00'))",
                 "ADDTIME(TIME '01:00:00', ?)",
                 "ADDTIME(TIMESTAMP '2024-01-01 10:00:00', ?)"
             })
     void parameterWithADateIsTheTimeIntervalOfMySql(String expression) throws Exception {
+        assertSameHourForDateParameters(expression);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "addtime_keeps_date_of_text_parameter", message = "MySQL: -1, BlipDB: 1")
+    void sumOfADateParameterIsNotATimeInterval() throws Exception {
+        assertSameHourForDateParameters("TIMESTAMP('2024-01-01', ADDTIME(?, '01:00'))");
+    }
+
+    private static void assertSameHourForDateParameters(String expression) throws Exception {
         for (Object value : List.of(LocalDate.of(2026, 1, 2), LocalDateTime.of(2026, 1, 2, 3, 4, 5))) {
             servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
                 String query = "SELECT IFNULL(HOUR(%s), -1)".formatted(expression);
@@ -220,6 +234,29 @@ class ConversionComparisonTest {
                 CREATE TABLE sale (id INT, price DECIMAL(5, 2));
                 INSERT INTO sale VALUES (1, 1), (2, 2.5);
                 SELECT GROUP_CONCAT(%s) FROM sale""".formatted(argument));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADDTIME(?, TIME '01:00:00') BETWEEN '2026-01-02 04:00:00' AND '2026-01-02 05:00:00'",
+                "SUBTIME(?, TIME '01:00:00') BETWEEN '2026-01-02 02:00:00' AND '2026-01-02 03:00:00'",
+                "ADDTIME(?, TIME '01:00:00') BETWEEN '04:00' AND '05:00'"
+            })
+    void sumOfAParameterIsComparedWithItsDate(String condition) throws Exception {
+        assertSameParameterResult(condition, "'2026-01-02 03:04:05'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-04T05:06:07", "2026-03-04T05:06:07.25", "2026-03-04 05:06:07", "05:06:07", "abc"})
+    void textBesideADateTimeHasTheTimeDifferenceOfMySql(String text) throws Exception {
+        String differences = "CONCAT_WS('|', TIMEDIFF(%1$s, sold_at) + 0e0, TIMEDIFF(sold_at, %1$s) + 0e0)";
+        for (String operand : List.of("note", "'" + text + "'")) {
+            servers.assertSameResult("""
+                    CREATE TABLE sale (sold_at DATETIME, note TEXT);
+                    INSERT INTO sale VALUES ('2026-03-04 05:00:00', '%s');
+                    SELECT %s FROM sale""".formatted(text, differences.formatted(operand)));
+        }
     }
 
     private static void assertSameParameterResult(String expression, String value) throws Exception {

@@ -1,15 +1,19 @@
 package io.blipdb.testkit.interleaving;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -143,6 +147,36 @@ class UpgradeKnownIssuesTest {
         assertThat(cluster.executeStatement(first, "SELECT name FROM shop.artist WHERE digest = UNHEX(MD5('A'))")
                         .listKeys())
                 .containsExactly("a");
+    }
+
+    /** Release 0.2.0 accepts this default. This release refuses it in DDL, so the test stores it in the catalog. */
+    @Test
+    void tableWithADefaultOfAnEarlierReleaseIsWritable() {
+        cluster.executeScript(first, """
+                CREATE TABLE shop.sale (sold_at DATETIME DEFAULT (TIMESTAMP '2026-01-02 03:04:05'), id INT PRIMARY KEY);
+                INSERT INTO shop.sale (id) VALUES (1)""");
+        var manager = cluster.getTransactionManager(0);
+        var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
+        cluster.awaitResult(CompletableFuture.supplyAsync(
+                () -> transactions.executeEdit(editor -> {
+                    Table table = requireNonNull(editor.findTable(new QualifiedName("shop", "sale")));
+                    List<Column> columns = new ArrayList<>(table.getColumns());
+                    Column soldAt = columns.getFirst();
+                    var earlierDefault = io.blipdb.sql.catalog.ValueSource.ofExpression(
+                            soldAt.source().kind(), "TIMESTAMP '2026-01-02 03:04:05-00:00'");
+                    columns.set(0, soldAt.withSource(earlierDefault));
+                    editor.putTable(new Table(table.getDefinition().withColumns(columns)));
+                    return true;
+                }),
+                Thread::startVirtualThread));
+
+        Response delete = tryStatement(first, "DELETE FROM shop.sale WHERE id = 1");
+
+        assertThat(delete.errorNumber()).as("the delete").isZero();
+        cluster.executeScript(first, "INSERT INTO shop.sale (id) VALUES (2)");
+        assertThat(tryStatement(first, "SELECT id FROM shop.sale WHERE sold_at = '2026-01-02 03:04:05'")
+                        .rows())
+                .containsExactly(List.of("2"));
     }
 
     /** Release 0.2.0 accepts this row, so its tables may hold it. */

@@ -8,6 +8,7 @@ import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -71,10 +72,19 @@ public final class TableExpressions {
     }
 
     public static Expression bindSource(Column column, Scope scope) {
-        Supplier<Expression> binding = () -> bindWithRules(
-                column.usesVersion3Rules(),
-                () -> bindStoredText(Objects.requireNonNull(column.source().expression()), scope));
-        return column.usesVersion3Rules() ? JsonText.bindWithInheritedCoercibility(binding) : binding.get();
+        String text = Objects.requireNonNull(column.source().expression());
+        if (column.usesVersion3Rules()) {
+            return JsonText.bindWithInheritedCoercibility(() -> bindText(text, scope));
+        }
+        try {
+            return bindWithRules(false, () -> bindStoredText(text, scope));
+        } catch (ParsePhaseException invalidLiteral) {
+            if (column.isGenerated()) {
+                throw invalidLiteral;
+            }
+            // DDL refuses such a default, so an earlier release has stored it.
+            return bindText(text, scope);
+        }
     }
 
     /** Returns the case-insensitive set of the columns that the expression {@code text} refers to. */

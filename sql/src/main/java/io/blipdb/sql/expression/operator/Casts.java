@@ -15,7 +15,6 @@ import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.MemberText;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
-import io.blipdb.sql.expression.TimeWithDateText;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
@@ -71,10 +70,9 @@ public final class Casts {
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
             case STRING -> {
                 // The selected branch keeps its own scale, and a BIT value its bytes.
-                Expression source = operand instanceof TimeWithDateText
-                                || (operand instanceof CaseSelection
-                                        && operand.type().isNumeric()
-                                        && !Version3Rules.keepsEarlierBinding())
+                Expression source = operand instanceof CaseSelection
+                                && operand.type().isNumeric()
+                                && !Version3Rules.keepsEarlierBinding()
                         ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
                         : operand;
                 yield derivation.apply(

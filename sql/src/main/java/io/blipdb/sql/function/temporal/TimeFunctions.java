@@ -7,20 +7,19 @@ import io.blipdb.sql.expression.FractionScales;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.expression.TimeWithDateText;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.TemporalConversions;
-import io.blipdb.sql.type.convert.TextFormat;
+import io.blipdb.sql.type.convert.Version3Rules;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,7 @@ public final class TimeFunctions {
             // Unless the result has a date, MySQL takes the day of the month of a DATE as a number of days.
             boolean takesDays = call.getType(1).kind() == TypeKind.DATE
                     && !call.name().equals("timestamp")
-                    && (!call.getType(0).hasDate() || hasTimePlaceholder(call));
+                    && !call.getType(0).hasDate();
             return Operand.asDateTimeOrZero(call.get(1))
                     .map((date, _) -> takesDays ? Duration.ofDays(PartialDates.getDay(date.toLocalDate())) : null);
         }
@@ -85,25 +84,26 @@ public final class TimeFunctions {
     private static Expression bindDifference(Call call) {
         boolean hasOneDate =
                 (call.getType(0).kind() == TypeKind.DATE) != (call.getType(1).kind() == TypeKind.DATE);
-        return Derivation.of(SqlType.ofTime(getMaxScale(call)))
+        int scale = getMaxScale(call);
+        Expression[] operands = {call.get(0), call.get(1)};
+        for (int index = 0; index < operands.length; index++) {
+            // Beside a value with a date, MySQL reads text as a date, so a T can precede its time of day.
+            if (call.getType(index).family() == TypeFamily.STRING
+                    && call.getType(1 - index).hasDate()
+                    && !Version3Rules.keepsEarlierBinding()) {
+                scale = Math.max(scale, FractionScales.getDateOrTimeScale(operands[index]));
+                operands[index] = ParameterValue.normalizeIsoText(operands[index]);
+            }
+        }
+        return Derivation.of(SqlType.ofTime(scale))
                 .apply(
-                        TemporalOperands.asDateTimeOrTimeOrZero(call.get(0)),
-                        TemporalOperands.asDateTimeOrTimeOrZero(call.get(1)),
+                        TemporalOperands.asDateTimeOrTimeOrZero(operands[0]),
+                        TemporalOperands.asDateTimeOrTimeOrZero(operands[1]),
                         (end, start, context) -> hasOneDate ? null : subtractTimes(end, start, context));
     }
 
     private static Expression bindAddition(Call call, Operand<Duration> amount) {
         Operand<Object> start = TemporalOperands.asDateTimeOrTime(call.get(0));
-        if (hasTimePlaceholder(call)) {
-            return new TimeWithDateText(
-                    Derivation.of(SqlType.ofTime(SqlType.MAX_TEMPORAL_SCALE))
-                            .apply(start, amount, (value, time, context) -> toTimeOfDay(addTime(value, time, context))),
-                    call.deriveText(MAX_TEXT_LENGTH)
-                            .apply(
-                                    start,
-                                    amount,
-                                    (value, time, context) -> formatWithMicros(addTime(value, time, context))));
-        }
         if (call.getType(0).isTemporal()) {
             int scale = ParameterValue.isPlaceholder(call.get(1)) ? SqlType.MAX_TEMPORAL_SCALE : getMaxScale(call);
             return Derivation.of(SqlType.of(call.getType(0).hasDate() ? TypeKind.DATETIME : TypeKind.TIME, 0, scale))
@@ -114,22 +114,6 @@ public final class TimeFunctions {
                         start,
                         amount,
                         (value, time, context) -> TemporalOperands.formatResult(addTime(value, time, context)));
-    }
-
-    /** MySQL derives the type TIME for a placeholder as the first argument, and changes that only for a DATE. */
-    private static boolean hasTimePlaceholder(Call call) {
-        return ParameterValue.isPlaceholder(call.get(0)) && call.getType(0).kind() != TypeKind.DATE;
-    }
-
-    private static @Nullable Object toTimeOfDay(@Nullable Object sum) {
-        return sum instanceof LocalDateTime dateTime ? Temporals.getTimeOfDay(dateTime) : sum;
-    }
-
-    private static @Nullable String formatWithMicros(@Nullable Object sum) {
-        TypeKind kind = sum instanceof Duration ? TypeKind.TIME : TypeKind.DATETIME;
-        return sum == null
-                ? null
-                : TextFormat.formatValue(SqlType.of(kind, 0, SqlType.MAX_TEMPORAL_SCALE), sum, ZoneOffset.UTC);
     }
 
     private static @Nullable Object addTime(Object start, Duration amount, EvaluationContext context) {
