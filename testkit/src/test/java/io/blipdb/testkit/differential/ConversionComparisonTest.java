@@ -250,12 +250,12 @@ class ConversionComparisonTest {
     @ParameterizedTest
     @ValueSource(strings = {"2026-03-04T05:06:07", "2026-03-04T05:06:07.25", "2026-03-04 05:06:07", "05:06:07", "abc"})
     void textBesideADateTimeHasTheTimeDifferenceOfMySql(String text) throws Exception {
-        String differences = "CONCAT_WS('|', TIMEDIFF(%1$s, sold_at) + 0e0, TIMEDIFF(sold_at, %1$s) + 0e0)";
         for (String operand : List.of("note", "'" + text + "'")) {
             servers.assertSameResult("""
                     CREATE TABLE sale (sold_at DATETIME, note TEXT);
-                    INSERT INTO sale VALUES ('2026-03-04 05:00:00', '%s');
-                    SELECT %s FROM sale""".formatted(text, differences.formatted(operand)));
+                    INSERT INTO sale VALUES ('2026-03-04 05:00:00', '%1$s');
+                    SELECT CONCAT_WS('|', TIMEDIFF(%2$s, sold_at) + 0e0, TIMEDIFF(sold_at, %2$s) + 0e0)
+                    FROM sale""".formatted(text, operand));
         }
     }
 
