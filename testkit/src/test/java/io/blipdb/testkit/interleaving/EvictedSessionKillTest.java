@@ -28,6 +28,9 @@ class EvictedSessionKillTest {
                 SELECT COUNT(*) FROM shop.sale""");
         long targetId = target.getSession().getId();
         Runnable rejoin = cluster.evictNode(2);
+        // While the node is in the view, KILL sends it a request, which can arrive after the cut.
+        assertThat(cluster.waitUntil(() -> !cluster.getTransactionManager(0).isMemberInView(2)))
+                .isTrue();
 
         int killErrorNumber = cluster.awaitResult(administrator.submitStatement("KILL " + targetId))
                 .errorNumber();
