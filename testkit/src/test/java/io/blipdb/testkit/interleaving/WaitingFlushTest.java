@@ -99,6 +99,25 @@ class WaitingFlushTest {
         assertThat(cluster.awaitResult(deletion).errorNumber()).isZero();
     }
 
+    /** If the read failed the attempt of the FLUSH, the queued transaction would get its lock. */
+    @Test
+    void skipLockedOfTheLockHolderKeepsTheQueuePositionOfTheFlush() {
+        CompletableFuture<Response> flush = startFlush();
+        cluster.executeStatement(worker, "BEGIN");
+        CompletableFuture<Response> deletion = worker.submitStatement("DELETE FROM shop.payment WHERE id = 2");
+        assertThat(cluster.waitUntil(
+                        () -> cluster.getTransactionManager(1).listLockWaits(2).size() == 2))
+                .isTrue();
+
+        cluster.executeStatement(holder, "SELECT id FROM shop.job WHERE id = 2 FOR UPDATE SKIP LOCKED");
+        cluster.runUntil(deletion::isDone, Duration.ofMillis(100));
+
+        assertThat(deletion).as("the queued deletion").isNotDone();
+        cluster.executeStatement(holder, "COMMIT");
+        finishFlush(flush);
+        assertThat(cluster.awaitResult(deletion).errorNumber()).isZero();
+    }
+
     /** The holder waits for the worker, the worker is queued behind the FLUSH, and the FLUSH waits for the holder. */
     @Test
     void cycleThroughTheQueuePositionOfTheFlushFailsNoTransaction() {
