@@ -21,6 +21,8 @@ or follow a changed signature.
 | `RowLockTest`, `RouterFailoverTest` | A lock is revoked after 150 to 300 ms. | It outlasts a blip, and ends at the eviction. | [A blip takes no lock](bug-row-lock-lost-in-short-blip.md). |
 | `ConcurrentWriteTest`, `RolledBackDeltaTest`, `PendingChangeTest`, `TransactionReplayTest` | A transaction's later write raced with another. | Autocommit statements, hot counters or plain reads race, with the same expected conflicts. Writes make more lock requests. | [Later writes lock](bug-later-writes-do-not-exclude.md) on all nodes. |
 | `LongStatementTest`, failed copy | Another session writes to the empty table. | `UpgradeGuardTest` runs that case before cluster version 4. | The statement [is atomic](bug-create-table-select-is-not-atomic.md). |
+| `MariaDbFollowerTest`, `ReplicationKnownIssuesTest`, hash keys | Five tables with a short hash key are followed. | One is an expected failure, and the other four are removed. A missing column must stop the follower. | That fix [hid a real column](bug-hash-key-hides-missing-column.md), and was undone. |
+| `ConversionComparisonTest`, `ADDTIME` of a parameter | Two tests pass. | One of them, and one case of the other, are expected failures with the same assertions. | That fix [broke comparisons](bug-addtime-parameter-compares-with-today.md), and was undone. |
 
 ## As strict or stricter
 
@@ -32,3 +34,9 @@ or follow a changed signature.
 | `ReleaseArchiveTest` | It also checks the paths of native libraries, and an earlier installation. |
 | `FullVolumeTest` (new) | Its volume has ext4's default number of inodes; `ExhaustedVolumeTest` exhausts them. One expected failure refills the volume first, which makes its fault harder. |
 | `DroppedTableSpaceTest` (new) | One case was relaxed and restored. It allows no 1114, and is an expected failure of `dropped_table_under_snapshot_stops_updates`. |
+| `ParentLockTest` (new) | One test caches its plans first, with the same delays and assertions. An expected failure requires error 1205, not just a statement that is unfinished after 100 ms. |
+| `DefinitionKnownIssuesTest` (new), timeout of DDL | It still requires 1205, within the class's timeout of 600 s instead of 10 s. The review raised `innodb_lock_wait_timeout` above that, so that only `lock_wait_timeout` can end the wait. |
+| `SqlKnownIssuesTest`, zero to an ENUM | The case moved to its own expected failure, with an exact message and a second type. |
+| `EvictedSessionKillTest` (new) | `KILL` follows the eviction, which is the case of its bug. The assertion is the same. |
+| `NamedLockTakeoverTest` (new) | It is no longer an expected failure. |
+| `HotCounterTest` (new) | Two expected failures continue once the lock table lists the waiting sale, not after 100 ms of virtual time. The assertions are the same. The reviewer wrote this change. |

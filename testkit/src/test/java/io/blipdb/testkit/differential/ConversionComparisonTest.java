@@ -259,6 +259,18 @@ class ConversionComparisonTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-04T", "0000-00-00T00:00:00", "2026-03-04T05:06:07.25"})
+    @ExpectedFailure(
+            issue = "timediff_iso_text_differences",
+            message = "MySQL: \\[(null|00:06:07)], BlipDB: \\[(-05:00:00|-838:59:59|00:06:07\\.25)]")
+    void timeDifferenceOfUnusualIsoTextHasTheTextOfMySql(String text) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (sold_at DATETIME);
+                INSERT INTO sale VALUES ('2026-03-04 05:00:00');
+                SELECT CONCAT(TIMEDIFF('%s', sold_at)) FROM sale""".formatted(text));
+    }
+
     private static void assertSameParameterResult(String expression, String value) throws Exception {
         servers.assertSameResult("SET @value = %s; PREPARE query FROM \"SELECT %s\"; EXECUTE query USING @value"
                 .formatted(value, expression));

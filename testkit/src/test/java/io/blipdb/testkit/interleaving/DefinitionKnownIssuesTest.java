@@ -80,7 +80,7 @@ class DefinitionKnownIssuesTest {
         SimulatedConnection waiter = cluster.openConnection(0);
         cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY); INSERT INTO shop.sale VALUES (1)");
         startPausedChange("ALTER TABLE shop.sale MODIFY id DECIMAL(10)");
-        cluster.executeStatement(waiter, "SET lock_wait_timeout = 1");
+        cluster.executeStatement(waiter, "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 3600");
 
         CompletableFuture<Response> change = waiter.submitStatement("ALTER TABLE shop.sale ADD note INT");
         // The statement polls in real time, so only the class's timeout limits this wait.

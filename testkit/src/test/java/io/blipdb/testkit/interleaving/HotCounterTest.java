@@ -180,8 +180,7 @@ class HotCounterTest {
     @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
     void saleOfAFreeUnitPassesAWaitingSaleOfAnotherTransaction() {
         cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50");
-        CompletableFuture<Response> waitingSale = second.submitStatement(formatSale(3));
-        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+        startWaitingSale(second, 3);
         SimulatedConnection buyer = cluster.openConnection(1);
         cluster.executeScript(buyer, "BEGIN");
 
@@ -193,13 +192,20 @@ class HotCounterTest {
     void holderOfASaleLocksItsCounterWhileASaleWaitsOnTheSameNode() {
         SimulatedConnection buyer = cluster.openConnection(1);
         cluster.executeScript(buyer, "BEGIN");
-        CompletableFuture<Response> waitingSale = buyer.submitStatement(formatSale(2));
-        cluster.runUntil(waitingSale::isDone, Duration.ofMillis(100));
+        startWaitingSale(buyer, 2);
 
         Response read =
                 cluster.awaitResult(first.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
 
         assertThat(read.errorNumber()).as("the locking read").isZero();
+    }
+
+    /** Returns once the sale waits for a lock. Its planning takes real time, which no span of virtual time bounds. */
+    private void startWaitingSale(SimulatedConnection buyer, int quantity) {
+        CompletableFuture<Response> sale = buyer.submitStatement(formatSale(quantity));
+        checkState(cluster.waitUntil(() -> sale.isDone()
+                || !cluster.getTransactionManager(0).listLockWaits(1).isEmpty()));
+        assertThat(sale).as("the sale of %d units", quantity).isNotDone();
     }
 
     private void assertLaterSaleSucceeds(SimulatedConnection buyer) {

@@ -813,6 +813,17 @@ class MariaDbFollowerTest {
         assertUpdateWithTriggerIsFollowed("LOCATE('0', price)");
     }
 
+    @Test
+    @ExpectedFailure(issue = "followed_virtual_column_differs", message = "the follower's rows.*05\\.678")
+    void virtualTimeOfAFractionalDateTimeIsEqualOrStopsReplication() throws Exception {
+        followScript("CREATE TABLE shop.sale (sold_at DATETIME(3), sold_time TIME(3) AS (TIME(sold_at)))");
+        followed.getSource().executeSql("INSERT INTO shop.sale (sold_at) VALUES ('2026-01-31 03:04:05.678')");
+
+        if (followed.waitForPosition(followed.getSource().readLogEnd()).isEmpty()) {
+            assertEqualRows("SELECT CONCAT(sold_time) FROM shop.sale");
+        }
+    }
+
     private void assertUpdateWithTriggerIsFollowed(String expression) throws Exception {
         followScript("""
                 USE shop;
