@@ -230,3 +230,28 @@ Changes from `796e3a6c` to `67f0cc9d` were read. Those not listed only add cases
 - One part was checked as complete while it still ran, and so showed writes without a record.
 - The checker first counted any charge after the committed one as a violation. After two reports it counts one only if its transaction began after that commit, or no fault was near. Those are among the three above.
 - It reported one pause of 7.5 s as unavailability. The cluster was then cut into three parts, with no quorum.
+
+# The last history check of release 0.3.0
+
+Someone who wrote none of the fixes ran `ca28cff0` with five nodes, two routers and 40 direct and routed clients, on eight cores of a machine with a load average of 45 to 160.
+The scripts are not in the repository. Random transactions were executed again in SQLite in the order of the binary log, beside payments, queues, counters, named and table locks, DDL and `KILL`.
+The 36 kinds of fault were pauses, cuts, packet loss, disk stalls, kills, restarts, wiped, rolled-back and failing disks, and power loss of one, two or all nodes. Each run was made once.
+
+| Seed | Minutes | Operations | Faults |
+|---|--:|--:|--:|
+| 9101 | 11.0 | 130,626 | 50 |
+| 9202 | 9.7 | 99,285 | 44 |
+
+No acknowledged commit was lost or applied twice, no failed one was visible, commits and plain reads matched the serial execution, and the replicas were equal. No blip changed the view. These were all violations:
+
+| Violation | Count | Explanation |
+|---|--:|---|
+| `SKIP LOCKED` omitted a free row, or `NOWAIT` refused it: **a wrong answer** | 25 | All overlapped a waiting `FLUSH TABLES WITH READ LOCK`, the symptom of [an open bug](bug-withdrawn-table-lock-hides-free-row.md). |
+| A routed session in DDL, `LOCK TABLES` or `GET_LOCK` was closed in a crash | 3 | The open `pinned_session_is_closed`. |
+| A routed read-only transaction got 1213 in a crash | 1 | The open `read_only_transaction_fails_in_crash`. |
+| A write got 1205 in a blip | 8 | The clients set `lock_wait_timeout` to 1 s, and each met `LOCK TABLES ... READ`. In six the blip kept the holder waiting. In two it began as the lock was released, and its time counted. |
+| An `UPDATE` of 20,000 rows got 1213 for a lock cycle during a table copy | 1 | **New**, and repeated without faults. [Not traced](unreproduced-reports.md#seen-and-not-traced). |
+| A queue worker's `COMMIT` got 1213, so its job was taken twice and committed once | 1 | [Not traced](unreproduced-reports.md#seen-and-not-traced). |
+
+The checker accepts errors of a client whose own node or router has failed, or while all nodes are down; 1213 in the random transactions, list appends, later writes and sales of the last unit; and timeouts of table locks.
+It does not decide whether such a 1213 was needed, or whether `SKIP LOCKED` and `NOWAIT` were right about contended rows. Wiped nodes caught up from the log, so these runs had no full copy. Clocks, server-side prepared statements and changes of members were not exercised.
