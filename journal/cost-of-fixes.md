@@ -9,3 +9,6 @@
 | Write p99, ms | 51.9; 42.6; 38.7 | 67.2; 57.3; 58.1 | 121.2; 214.1; 68.7 | 138.0; 234.5; 77.1 |
 
 The later commit also locks foreign key parents, index entries and cold counters. Its host varied too much to show what that costs in throughput.
+
+With reservations for hot counters, e58ce5df reached 10,914; 15,037; 15,799 write transactions a second against 14,687; 17,361; 20,049, with a p99 of 93.8; 67.3; 62.5 ms against 53.0; 46.4; 39.5.
+The worst blip p99 of 239d87cc was 90; 77; 66 ms against 68; 41; 31.
