@@ -241,13 +241,14 @@ The 36 kinds of fault were pauses, cuts, packet loss, disk stalls, kills, restar
 |---|--:|--:|--:|
 | 9101 | 11.0 | 130,626 | 50 |
 | 9202 | 9.7 | 99,285 | 44 |
+| 9303 | 9.7 | 69,782 | 40 |
 
 No acknowledged commit was lost or applied twice, no failed one was visible, commits and plain reads matched the serial execution, and the replicas were equal. No blip changed the view. These were all violations:
 
 | Violation | Count | Explanation |
 |---|--:|---|
-| `SKIP LOCKED` omitted a free row, or `NOWAIT` refused it: **a wrong answer** | 25 | All overlapped a waiting `FLUSH TABLES WITH READ LOCK`, the symptom of [an open bug](bug-withdrawn-table-lock-hides-free-row.md). |
-| A routed session in DDL, `LOCK TABLES` or `GET_LOCK` was closed in a crash | 3 | The open `pinned_session_is_closed`. |
+| `SKIP LOCKED` omitted a free row, or `NOWAIT` refused it: **a wrong answer** | 30 | All overlapped a waiting `FLUSH TABLES WITH READ LOCK`, the symptom of [an open bug](bug-withdrawn-table-lock-hides-free-row.md). |
+| A routed session in DDL, `LOCK TABLES`, `GET_LOCK` or `RELEASE_LOCK` was closed in a crash | 4 | The open `pinned_session_is_closed`. |
 | A routed read-only transaction got 1213 in a crash | 1 | The open `read_only_transaction_fails_in_crash`. |
 | A write got 1205 in a blip | 8 | The clients set `lock_wait_timeout` to 1 s, and each met `LOCK TABLES ... READ`. In six the blip kept the holder waiting. In two it began as the lock was released, and its time counted. |
 | An `UPDATE` of 20,000 rows got 1213 for a lock cycle during a table copy | 1 | **New**, and repeated without faults. [Not traced](unreproduced-reports.md#seen-and-not-traced). |

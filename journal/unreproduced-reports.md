@@ -64,7 +64,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A routed holder of a named lock was closed during its node's graceful stop.
 - On overloaded cores, one reboot of nine nodes took over 90 s, and a benchmark had 119,473 failed requests with correct data.
 - Unlike in MySQL, `HAVING (SELECT alias)` is sometimes accepted, a binary `? COLLATE utf8mb4_bin` gets 1253, invalid bytes give other results in `NULLIF` and `LOWER`, and strict mode refuses `'053880179051231eabc'` as a `TIME`.
-- While `ALTER TABLE` repeatedly copied a table of 20,000 rows, a transaction's first `UPDATE` of all rows got 1213 for a lock cycle in 5 of 9 attempts, with no fault and no other writer. With another timing it waited for 30 s, until the copies ended. It committed beside each of eight single copies, and without copies. No test shows either.
+- While `ALTER TABLE` repeatedly copied a table of 20,000 rows, a transaction's first `UPDATE` of all rows got 1213 for a lock cycle in 7 of 15 attempts, with no fault and no other writer. With another timing it waited for 30 s, until the copies ended. It committed beside each of eight single copies, and without copies. No test shows either.
 - A routed queue worker's `COMMIT` got 1213 for a conflict on a table into which it had only inserted a generated key, while `FLUSH TABLES WITH READ LOCK` waited and one disk stalled. Without faults, 1,364 jobs beside 76 such statements all committed.
 
 ## Only read in the code, and not tried
