@@ -68,8 +68,12 @@ public final class LoopVolume implements Closeable {
 
     /** Shrinks the device to nothing, so that writes still enter the page cache but every fsync fails. */
     public void failDevice() throws IOException {
+        // A write between the two commands would extend the image again, and that part of the device would keep
+        // working.
+        setFrozen(true);
         SystemCommands.runCommand("truncate", "--size", 0, imageFile);
         SystemCommands.runCommand("losetup", "--set-capacity", device);
+        setFrozen(false);
     }
 
     public synchronized void setFrozen(boolean newFrozen) throws IOException {
