@@ -255,4 +255,4 @@ No acknowledged commit was lost or applied twice, no failed one was visible, com
 | A queue worker's `COMMIT` got 1213, so its job was taken twice and committed once | 1 | [Not traced](unreproduced-reports.md#seen-and-not-traced). |
 
 The checker accepts errors of a client whose own node or router has failed, or while all nodes are down; 1213 in the random transactions, list appends, later writes and sales of the last unit; and timeouts of table locks.
-It does not decide whether such a 1213 was needed, or whether `SKIP LOCKED` and `NOWAIT` were right about contended rows. Wiped nodes caught up from the log, so these runs had no full copy. Clocks, server-side prepared statements and changes of members were not exercised.
+It does not decide whether such a 1213 was needed, or whether `SKIP LOCKED` and `NOWAIT` were right about contended rows. Wiped nodes caught up from the log, so these runs had no full copy. A further minute with `log_retention` at 1 MiB had 10,065 operations, four requests for a full copy and no violation. Clocks, server-side prepared statements and changes of members were not exercised.
