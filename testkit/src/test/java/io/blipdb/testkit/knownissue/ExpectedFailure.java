@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-    /** The name of the bug under "Known issues" in the README. */
+    /** The name of the bug in docs/known-issues.md. */
     String issue();
 
     /** A regular expression that must occur in the message of the {@link AssertionError} that shows the bug. */

@@ -16,7 +16,7 @@ import org.junit.platform.commons.annotation.Testable;
 import org.junit.platform.commons.support.AnnotationSupport;
 
 class KnownIssuesListTest {
-    /** A row of the README's table, with the issue's name in the first cell and its test class in the last. */
+    /** A row of the page's table, with the issue's name in the first cell and its test class in the last. */
     private static final Pattern ROW = Pattern.compile("(?m)^\\| `([a-z0-9_]+)` \\|.*\\| `(\\w+Test)` \\|$");
 
     private final List<Method> expectedFailures;
@@ -30,10 +30,10 @@ class KnownIssuesListTest {
     }
 
     @Test
-    void readmeListsExactlyTheIssuesThatHaveAnExpectedFailure() throws IOException {
-        String readme = Files.readString(Path.of(System.getProperty("blipdb.home"), "README.md"));
+    void pageListsExactlyTheIssuesThatHaveAnExpectedFailure() throws IOException {
+        String page = Files.readString(Path.of(System.getProperty("blipdb.home"), "docs/known-issues.md"));
 
-        assertThat(ROW.matcher(readme).results().map(row -> row.group(1) + " in " + row.group(2)))
+        assertThat(ROW.matcher(page).results().map(row -> row.group(1) + " in " + row.group(2)))
                 .containsExactlyInAnyOrderElementsOf(expectedFailures.stream()
                         .map(method ->
                                 method.getAnnotation(ExpectedFailure.class).issue() + " in "
