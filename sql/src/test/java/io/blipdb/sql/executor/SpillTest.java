@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,13 +56,31 @@ class SpillTest {
     void queryHasTheSameResultOnDiskAsInMemory(String sql) {
         List<String> expected = connection.query(sql);
         String fileCount = connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'");
+        assertThat(callWithoutSpareMemory(() -> connection.query(sql))).isEqualTo(expected);
+        assertThat(connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'")).isNotEqualTo(fileCount);
+    }
+
+    @Test
+    void correlatedSubqueryFindsItsRowsAfterItsHashTableIsAbandoned() {
+        connection.execute("""
+                CREATE TABLE purchase (id INT PRIMARY KEY);
+                CREATE TABLE ticket (id INT PRIMARY KEY, purchase_id INT NOT NULL, KEY (purchase_id));
+                INSERT INTO purchase SELECT id FROM t WHERE id <= 10000;
+                INSERT INTO ticket SELECT id, (id + 2) DIV 3 FROM t""");
+        String tickets = "FROM ticket WHERE purchase_id = purchase.id";
+        assertThat(callWithoutSpareMemory(() -> connection.queryRow("""
+                DELETE FROM purchase WHERE NOT EXISTS (SELECT 1 %s);
+                SELECT COUNT(*), SUM((SELECT COUNT(*) %s)) FROM purchase""".formatted(tickets, tickets))))
+                .isEqualTo("10000|30000");
+    }
+
+    private static <T> T callWithoutSpareMemory(Supplier<T> action) {
         MemoryAccount otherStatements = new MemoryAccount();
         try {
             otherStatements.reserve(MemoryAccount.PROCESS_LIMIT_BYTES * 3 / 4);
-            assertThat(connection.query(sql)).isEqualTo(expected);
+            return action.get();
         } finally {
             otherStatements.reset();
         }
-        assertThat(connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'")).isNotEqualTo(fileCount);
     }
 }

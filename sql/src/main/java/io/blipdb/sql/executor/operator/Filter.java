@@ -16,13 +16,21 @@ public record Filter(RowSource input, Expression[] conditions) implements RowSou
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        return input.produceRows(frame, context, () -> {
-            for (Expression condition : conditions) {
-                if (!condition.isTrue(frame, context)) {
-                    return true;
-                }
-            }
-            return consumer.acceptRow();
-        });
+        return input.produceRows(frame, context, filterRows(conditions, frame, context, consumer));
+    }
+
+    /** Returns a consumer that passes the rows for which all {@code conditions} are true to {@code consumer}. */
+    static RowConsumer filterRows(
+            Expression[] conditions, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        return conditions.length == 0
+                ? consumer
+                : () -> {
+                    for (Expression condition : conditions) {
+                        if (!condition.isTrue(frame, context)) {
+                            return true;
+                        }
+                    }
+                    return consumer.acceptRow();
+                };
     }
 }

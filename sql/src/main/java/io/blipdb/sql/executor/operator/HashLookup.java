@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input must not depend on any other table of the statement
  * @param stateSlot holds the hash table
- * @param fallback produces the same rows without a hash table, and takes over if memory is scarce. Without it, the
- *     table moves to disk.
+ * @param conditions filter the rows of the hash table
+ * @param fallback produces the same filtered rows without a hash table, and takes over if memory is scarce. It need not
+ *     fill the slots that only {@code conditions} read. Without it, the table moves to disk.
  */
 public record HashLookup(
         RowSource input,
@@ -31,6 +32,7 @@ public record HashLookup(
         HashKey probeKey,
         FrameSlots slots,
         int stateSlot,
+        Expression[] conditions,
         @Nullable RowSource fallback)
         implements RowSource {
     /** Creates a lookup of the rows in which each of {@code buildValues} equals that of {@code probeValues}. */
@@ -47,7 +49,8 @@ public record HashLookup(
             buildParts.add(toKeyPart(buildValues.get(index), probeValues.get(index), type));
             probeParts.add(toKeyPart(probeValues.get(index), buildValues.get(index), type));
         }
-        return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot, null);
+        return new HashLookup(
+                input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot, new Expression[0], null);
     }
 
     private static Expression toKeyPart(Expression operand, Expression other, SqlType comparisonType) {
@@ -55,7 +58,12 @@ public record HashLookup(
     }
 
     public HashLookup withFallback(RowSource source) {
-        return new HashLookup(input, buildKey, probeKey, slots, stateSlot, source);
+        return new HashLookup(input, buildKey, probeKey, slots, stateSlot, conditions, source);
+    }
+
+    public HashLookup withConditions(List<Expression> newConditions) {
+        return new HashLookup(
+                input, buildKey, probeKey, slots, stateSlot, newConditions.toArray(Expression[]::new), fallback);
     }
 
     /** Creates a source that runs {@code input} once, and from then on repeats the values of its {@code columns}. */
@@ -72,9 +80,10 @@ public record HashLookup(
         if (frame[stateSlot] == null) {
             frame[stateSlot] = buildTable(frame, context);
         }
+        RowConsumer filter = Filter.filterRows(conditions, frame, context, consumer);
         if (!(frame[stateSlot] instanceof JoinHashTable table)) {
             return frame[stateSlot] instanceof SpilledHashTable spilled
-                    ? slots.replayRows(() -> spilled.findRows(key), frame, context, consumer)
+                    ? slots.replayRows(() -> spilled.findRows(key), frame, context, filter)
                     : requireNonNull(fallback).produceRows(frame, context, consumer);
         }
         int hash = JoinHashTable.computeHash(key);
@@ -84,7 +93,7 @@ public record HashLookup(
             context.countWork(RowWork.BUFFERED);
             if (table.hasKeyAt(index, hash, key)) {
                 slots.restoreValues(table.getRow(index), frame);
-                if (!consumer.acceptRow()) {
+                if (!filter.acceptRow()) {
                     return false;
                 }
             }

@@ -103,12 +103,11 @@ final class TableInput implements JoinInput {
                 state.getExplanation().addNote(relation, "Using join buffer (hash join)");
             }
             RowSource unbuffered = direct.buildSource();
-            HashLookup lookup = createHashLookup(build, keys);
-            RowSource buffered = Conjunct.addFilter(
-                    hasLookup || keys.isEmpty() ? lookup.withFallback(unbuffered) : lookup,
-                    findConjuncts(available).stream()
+            HashLookup lookup = createHashLookup(build, keys)
+                    .withConditions(Conjunct.getConditions(findConjuncts(available).stream()
                             .filter(conjunct -> conjunct.dependencies() != table.getMask())
-                            .toList());
+                            .toList()));
+            RowSource buffered = hasLookup || keys.isEmpty() ? lookup.withFallback(unbuffered) : lookup;
             return new AdaptiveChoice(
                     unbuffered,
                     buffered,
