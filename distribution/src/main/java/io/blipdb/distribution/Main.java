@@ -10,9 +10,11 @@ import io.blipdb.server.command.MigrateCommand;
 import io.blipdb.server.command.NodeCommand;
 import io.blipdb.server.command.RouterCommand;
 import io.blipdb.server.command.VerifyCommand;
+import io.blipdb.server.config.LocalPaths;
 import io.blipdb.server.node.HeapSizer;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -41,16 +43,30 @@ public final class Main {
 
     public static void main(String[] arguments) {
         HeapSizer.setTargetBytes(Runtime.getRuntime().maxMemory());
+        System.exit(executeCommand(arguments));
+    }
+
+    /** Returns the exit status. */
+    static int executeCommand(String... arguments) {
         CommandLine rootCommand = new CommandLine(new Main());
         // The launcher leaves the tools off the class path of these two commands.
         if (arguments.length == 0 || !Set.of("node", "router").contains(arguments[0])) {
             ToolCommands.addSubcommands(rootCommand);
         }
-        System.exit(rootCommand
+        return rootCommand
+                .registerConverter(Path.class, Main::convertPath)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine))
-                .execute(arguments));
+                .execute(arguments);
+    }
+
+    private static Path convertPath(String text) {
+        try {
+            return LocalPaths.parsePath(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     /** Prints one line for bad input and I/O failures, and a stack trace only for a defect. */

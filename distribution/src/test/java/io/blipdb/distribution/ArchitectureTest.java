@@ -1,10 +1,12 @@
 package io.blipdb.distribution;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.properties.HasName;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
@@ -14,6 +16,10 @@ class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.blipdb");
+    private static final String FILE_WRITE_PATTERN =
+            "java.nio.file.Files.(write|copy|move|createFile|createDirector|createLink|newOutputStream|newBufferedWriter|newByteChannel).*"
+                    + "|java.nio.channels.FileChannel.open.*|java.io.(FileOutputStream|FileWriter|RandomAccessFile).*"
+                    + "|com.google.common.io.(More)?Files.(as.*Sink|write|touch).*";
     private static final String[] PROTOCOL_CORE = {
         "io.blipdb.group.order..",
         "io.blipdb.group.membership..",
@@ -73,6 +79,20 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.rocksdb..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void serverWritesFilesOnlyThroughDurableFiles() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.blipdb.server..")
+                // The lock and the witness are void after a reboot, and the archive syncs the records that it appends.
+                .and()
+                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|RecordWriter)")
+                .should()
+                .callCodeUnitWhere(target(HasName.AndFullName.Predicates.fullNameMatching(FILE_WRITE_PATTERN)))
+                .because("DurableFiles writes atomically and syncs")
                 .check(CLASSES);
     }
 

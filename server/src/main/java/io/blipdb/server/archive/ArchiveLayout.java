@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -52,8 +52,8 @@ final class ArchiveLayout {
             throws IOException {
         checkArchiveDirectory(archive);
         Path directory = resolveClusterDirectory(archive, clusterId);
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        DurableFiles.createPrivateDirectory(directory);
+        // Another member may have created it, and failed before its sync.
         Directories.syncPath(archive);
         return new RecordWriter(directory.resolve("%019d-%d%s".formatted(number, memberId, suffix)));
     }

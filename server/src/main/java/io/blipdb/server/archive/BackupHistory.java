@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -25,8 +26,10 @@ public record BackupHistory(Path backup, ResumePoint point) {
 
     /** Adds the digest of {@code entry}, the log's entry at {@code point}, to the backup. */
     public void writeDigest(LogEntry entry) {
-        Directories.executeUnchecked(() -> Files.writeString(backup.resolve(DIGEST_FILE_NAME), computeDigest(entry)));
-        Directories.syncDirectory(backup);
+        Directories.executeUnchecked(() -> {
+            DurableFiles.writeFile(backup.resolve(DIGEST_FILE_NAME), computeDigest(entry));
+            return backup;
+        });
     }
 
     /** Throws if the backup belongs to another history than {@code archive}. */

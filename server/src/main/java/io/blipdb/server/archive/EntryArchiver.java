@@ -3,7 +3,7 @@ package io.blipdb.server.archive;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.runtime.GroupRuntime;
-import io.blipdb.storage.Directories;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -140,9 +140,8 @@ final class EntryArchiver extends ArchiveTask {
     private void moveAbandonedHistory(long lastSeqno) throws IOException {
         Path directory = ArchiveLayout.resolveClusterDirectory(archive, clusterId);
         Path abandonedArchive = Files.createTempDirectory(archive, ArchiveLayout.ABANDONED_PREFIX);
-        Files.move(directory, abandonedArchive.resolve(directory.getFileName()));
-        Directories.syncPath(abandonedArchive);
-        Directories.syncPath(archive);
+        DurableFiles.movePath(directory, abandonedArchive.resolve(directory.getFileName()));
+
         lastMissingSeqno = group.getStatus().appliedSeqno();
         LOGGER.error(
                 "The archived seqno {} is not in the cluster's history, so the cluster was rolled back. The earlier"

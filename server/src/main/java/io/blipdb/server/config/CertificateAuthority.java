@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -81,10 +81,7 @@ final class CertificateAuthority {
     }
 
     static void moveKey(Path sourceDirectory, Path targetDirectory) throws IOException {
-        Files.move(
-                sourceDirectory.resolve(KEY_FILE_NAME),
-                targetDirectory.resolve(KEY_FILE_NAME),
-                StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.movePath(sourceDirectory.resolve(KEY_FILE_NAME), targetDirectory.resolve(KEY_FILE_NAME));
     }
 
     X509CertificateHolder getCertificate() {

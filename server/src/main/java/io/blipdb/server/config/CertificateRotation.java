@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.server.config.RouterConfigGenerator.RouterIdentity;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -41,7 +41,7 @@ public final class CertificateRotation {
                     trusted.size() == 1,
                     "%s still trusts the previous authority; run remove-old-authority first",
                     authorityFile);
-            SecretFiles.createPrivateDirectory(nextAuthorityDirectory);
+            DurableFiles.createPrivateDirectory(nextAuthorityDirectory);
             CertificateAuthority.create(nextAuthorityDirectory);
         }
         writeAuthorities(List.of(
@@ -62,8 +62,8 @@ public final class CertificateRotation {
         }
         if (isReissuePending()) {
             CertificateAuthority.moveKey(nextAuthorityDirectory, directory);
-            Files.delete(new CredentialFiles(nextAuthorityDirectory).getAuthorityFile());
-            Files.delete(nextAuthorityDirectory);
+            DurableFiles.deletePath(new CredentialFiles(nextAuthorityDirectory).getAuthorityFile());
+            DurableFiles.deletePath(nextAuthorityDirectory);
         }
     }
 
@@ -84,7 +84,7 @@ public final class CertificateRotation {
         for (String name : Iterables.concat(
                 Lists.transform(members, MemberConfig::name), Lists.transform(routers, RouterIdentity::name))) {
             // The directory may have been moved to its host.
-            SecretFiles.createPrivateDirectory(directory.resolve(name));
+            DurableFiles.createPrivateDirectory(directory.resolve(name));
             PemFiles.writeCertificates(new CredentialFiles(directory.resolve(name)).getAuthorityFile(), trusted);
         }
     }

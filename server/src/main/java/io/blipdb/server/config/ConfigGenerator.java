@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class ConfigGenerator {
                 outputDirectory);
         checkArgument(ConfigReader.KEYS.containsAll(settings.keySet()), "unknown key in %s", settings.keySet());
         members.forEach(member -> checkAbsent(outputDirectory, member));
-        Files.createDirectories(outputDirectory);
+        DurableFiles.createDirectories(outputDirectory);
         SecretFiles.writeSecret(new CredentialFiles(outputDirectory).getRootPasswordFile(), rootPassword);
         SecretFiles.writeSecret(
                 new CredentialFiles(outputDirectory).getEncryptionKeyFile(), SecretFiles.generateSecret());
@@ -104,7 +104,7 @@ public final class ConfigGenerator {
             Path outputDirectory, CertificateAuthority authority, MemberConfig member, String config)
             throws IOException {
         CredentialFiles files = new CredentialFiles(outputDirectory.resolve(member.name()));
-        SecretFiles.createPrivateDirectory(files.directory());
+        DurableFiles.createPrivateDirectory(files.directory());
         authority.issueCertificate(member, files);
         PemFiles.writeCertificates(
                 files.getAuthorityFile(),
@@ -114,11 +114,7 @@ public final class ConfigGenerator {
         if (Files.exists(clusterFiles.getEncryptionKeyFile())) {
             SecretFiles.writeSecret(files.getEncryptionKeyFile(), clusterFiles.readEncryptionKey());
         }
-        Files.writeString(
-                getConfigFile(outputDirectory, member.name()),
-                config,
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.SYNC);
+        DurableFiles.writeFile(getConfigFile(outputDirectory, member.name()), config);
     }
 
     private static String formatConfig(MemberConfig local, List<MemberConfig> members, Map<String, String> settings)

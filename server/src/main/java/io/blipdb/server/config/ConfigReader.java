@@ -123,9 +123,9 @@ public final class ConfigReader {
                 file,
                 local,
                 members,
-                file.resolveSibling(table.getString("data_dir", "data")),
-                table.findString("runtime_dir").map(file::resolveSibling),
-                table.findString("archive_dir").map(file::resolveSibling),
+                table.findPath("data_dir", file).orElse(file.resolveSibling("data")),
+                table.findPath("runtime_dir", file),
+                table.findPath("archive_dir", file),
                 parseCompression(table.getString("compression", "lz4")),
                 table.getString("bind_address", local.host()),
                 handoverTimeout,
@@ -151,10 +151,8 @@ public final class ConfigReader {
         CredentialFiles credentials = new CredentialFiles(file.resolveSibling(""));
         return new SqlSettings(
                 table.getBoolean("require_tls"),
-                file.resolveSibling(table.getString(
-                        "tls_certificate", credentials.getCertificateFile().toString())),
-                file.resolveSibling(
-                        table.getString("tls_key", credentials.getKeyFile().toString())),
+                table.findPath("tls_certificate", file).orElse(credentials.getCertificateFile()),
+                table.findPath("tls_key", file).orElse(credentials.getKeyFile()),
                 table.getInteger("max_connections", 1, 1_000_000).orElse(20_000),
                 table.getDuration("slow_query_threshold", "1ms", Duration.ofSeconds(1)),
                 table.getDuration("drain_timeout", "0s", Duration.ofSeconds(5)),

@@ -3,6 +3,7 @@ package io.blipdb.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import io.blipdb.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +29,7 @@ public final class DataDirectoryLock implements Closeable {
 
     /** Creates {@code dataDirectory} if needed and locks it. */
     public static DataDirectoryLock acquire(Path dataDirectory) throws IOException {
-        SecretFiles.createPrivateDirectory(dataDirectory);
+        DurableFiles.createPrivateDirectory(dataDirectory);
         FileChannel channel =
                 FileChannel.open(dataDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock(0, 1, false) == null) {

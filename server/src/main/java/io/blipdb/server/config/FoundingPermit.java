@@ -1,10 +1,10 @@
 package io.blipdb.server.config;
 
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -24,7 +24,7 @@ public record FoundingPermit(Path memberDirectory) {
 
     void issue(Instant now) throws IOException {
         Instant expiry = now.plus(VALIDITY).truncatedTo(ChronoUnit.SECONDS);
-        Files.writeString(getFile(), expiry + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        DurableFiles.writeFile(getFile(), expiry + "\n");
     }
 
     public boolean isValidAt(Instant now) throws IOException {
@@ -36,6 +36,6 @@ public record FoundingPermit(Path memberDirectory) {
     }
 
     public void revoke() throws IOException {
-        Files.deleteIfExists(getFile());
+        DurableFiles.deletePath(getFile());
     }
 }

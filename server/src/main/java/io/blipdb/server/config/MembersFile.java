@@ -3,6 +3,7 @@ package io.blipdb.server.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.Member;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,7 @@ final class MembersFile {
 
     /** {@code members} must include the one with the highest id ever issued. */
     void writeMembers(List<MemberConfig> members) throws IOException {
-        Files.writeString(
+        DurableFiles.writeFile(
                 file,
                 "%s = %d\n%s".formatted(NEXT_ID_KEY, computeNextId(members), ConfigGenerator.formatMembers(members)));
     }

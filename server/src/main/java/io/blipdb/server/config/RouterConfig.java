@@ -74,10 +74,8 @@ public record RouterConfig(
                 table.getString("zone", MemberConfig.DEFAULT_ZONE),
                 parseAddress("listen", table.getString("listen", DEFAULT_LISTEN_ADDRESS)),
                 parseAddress("admin_listen", table.getString("admin_listen")),
-                file.resolveSibling(table.getString(
-                        "tls_certificate", credentials.getCertificateFile().toString())),
-                file.resolveSibling(
-                        table.getString("tls_key", credentials.getKeyFile().toString())),
+                table.findPath("tls_certificate", file).orElse(credentials.getCertificateFile()),
+                table.findPath("tls_key", file).orElse(credentials.getKeyFile()),
                 table.getInteger("max_connections", 1, 1_000_000).orElse(20_000),
                 table.getInteger("threads", 1, 64),
                 ConfigReader.parseMembers(table));

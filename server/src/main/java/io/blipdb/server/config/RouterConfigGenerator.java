@@ -6,10 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import io.blipdb.router.protocol.ChannelHandshake;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /** Writes the relocatable directory of a router. Nodes trust its certificate's authority, so none has to restart. */
@@ -56,22 +56,23 @@ public final class RouterConfigGenerator {
                 "a member or router is already named '%s'",
                 name);
         CertificateAuthority authority = CertificateAuthority.load(outputDirectory);
-        SecretFiles.createPrivateDirectory(directory);
+        DurableFiles.createPrivateDirectory(directory);
         new RouterIdentity(name, listenAddress.getHost()).issueCertificate(authority, outputDirectory);
-        Files.copy(
-                new CredentialFiles(outputDirectory).getAuthorityFile(),
-                CredentialFiles.ofRouter(directory).getAuthorityFile());
+        PemFiles.writeCertificates(
+                CredentialFiles.ofRouter(directory).getAuthorityFile(),
+                PemFiles.readCertificates(new CredentialFiles(outputDirectory).getAuthorityFile()));
         String header = Resources.toString(
                         Resources.getResource(RouterConfigGenerator.class, RouterConfig.FILE_NAME), UTF_8)
                 .formatted(name, zone, listenAddress, adminAddress);
         Path file = directory.resolve(RouterConfig.FILE_NAME);
-        Files.writeString(file, header + ConfigGenerator.formatMembers(members));
-        Files.writeString(
-                outputDirectory.resolve(ROUTERS_FILE_NAME),
+        DurableFiles.writeFile(file, header + ConfigGenerator.formatMembers(members));
+        Path routersFile = outputDirectory.resolve(ROUTERS_FILE_NAME);
+        String listedRouters = Files.exists(routersFile) ? Files.readString(routersFile) : "";
+        DurableFiles.writeFile(
+                routersFile,
                 // An edited file may lack its final newline.
-                "\n[[router]]\nname = \"%s\"\nhost = \"%s\"\n".formatted(name, listenAddress.getHost()),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
+                listedRouters
+                        + "\n[[router]]\nname = \"%s\"\nhost = \"%s\"\n".formatted(name, listenAddress.getHost()));
         return file;
     }
 

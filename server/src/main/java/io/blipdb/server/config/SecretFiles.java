@@ -2,15 +2,14 @@ package io.blipdb.server.config;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.io.BaseEncoding;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 
-/** Files and directories that only their owner can access. */
+/** Files that only their owner can access. */
 public final class SecretFiles {
     private static final int SECRET_BYTES = 20;
 
@@ -23,22 +22,9 @@ public final class SecretFiles {
         return BaseEncoding.base32().lowerCase().encode(bytes);
     }
 
-    /** Creates {@code directory} unless it exists. Missing parents get default permissions. */
-    public static void createPrivateDirectory(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            Files.createDirectories(directory);
-            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        }
-    }
-
-    /** Replaces {@code file} atomically. At no time is the content readable by others. */
+    /** Replaces {@code file} with {@code content} and a line break. */
     public static void writeSecret(Path file, String content) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.deleteIfExists(temporaryFile);
-        Files.createFile(
-                temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(temporaryFile, content + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.writePrivateFile(file, content + "\n");
     }
 
     /** Returns the content of {@code file} without its final line break. */

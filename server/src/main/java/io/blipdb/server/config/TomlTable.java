@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.math.LongMath;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +42,14 @@ final class TomlTable {
         return table.has(key) ? getString(key) : defaultValue;
     }
 
-    Optional<String> findString(String key) {
-        return table.has(key) ? Optional.of(getString(key)) : Optional.empty();
+    /** Returns the path under {@code key}, relative to the directory of {@code configFile}. */
+    Optional<Path> findPath(String key, Path configFile) {
+        Optional<String> text = table.has(key) ? Optional.of(getString(key)) : Optional.empty();
+        try {
+            return text.map(LocalPaths::parsePath).map(configFile::resolveSibling);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(key + ": " + e.getMessage(), e);
+        }
     }
 
     boolean getBoolean(String key) {

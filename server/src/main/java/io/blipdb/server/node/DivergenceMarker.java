@@ -1,14 +1,9 @@
 package io.blipdb.server.node;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.common.base.Throwables;
 import io.blipdb.group.DivergenceException;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -21,9 +16,10 @@ record DivergenceMarker(Path dataDirectory) {
         }
         IOException refusal = createRefusal(String.valueOf(divergence.getMessage()));
         refusal.addSuppressed(failure);
-        try (FileChannel directory = FileChannel.open(dataDirectory, READ)) {
-            Files.writeString(getFile(), divergence.getMessage() + "\n", CREATE, WRITE, SYNC);
-            directory.force(true);
+        try {
+            // An empty marker also fits on a full volume.
+            DurableFiles.writeFile(getFile(), "");
+            DurableFiles.writeFile(getFile(), divergence.getMessage() + "\n");
         } catch (IOException e) {
             refusal.addSuppressed(e);
         }
@@ -37,7 +33,7 @@ record DivergenceMarker(Path dataDirectory) {
     }
 
     void delete() throws IOException {
-        Files.deleteIfExists(getFile());
+        DurableFiles.deletePath(getFile());
     }
 
     private Path getFile() {

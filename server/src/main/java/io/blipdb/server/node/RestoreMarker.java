@@ -1,6 +1,6 @@
 package io.blipdb.server.node;
 
-import io.blipdb.storage.Directories;
+import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,13 +12,11 @@ record RestoreMarker(Path dataDirectory) {
     }
 
     void create() throws IOException {
-        Files.write(getFile(), new byte[0]);
-        Directories.syncPath(dataDirectory);
+        DurableFiles.writeFile(getFile(), "");
     }
 
     void delete() throws IOException {
-        Files.delete(getFile());
-        Directories.syncPath(dataDirectory);
+        DurableFiles.deletePath(getFile());
     }
 
     void checkAbsent() throws IOException {

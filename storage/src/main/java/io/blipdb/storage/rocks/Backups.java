@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Sets;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.DurableFiles;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.StorageException;
 import java.nio.file.Files;
@@ -25,7 +26,10 @@ public final class Backups {
         try {
             Checkpoints.Contents contents = Checkpoints.readContents(checkpoint, true);
             String text = BackupManifest.computeText(contents.recoveryPoint().seqno(), contents.files());
-            Directories.executeUnchecked(() -> Files.writeString(checkpoint.resolve(BackupManifest.FILE_NAME), text));
+            Directories.executeUnchecked(() -> {
+                DurableFiles.writeFile(checkpoint.resolve(BackupManifest.FILE_NAME), text);
+                return checkpoint;
+            });
             Directories.syncDirectory(checkpoint);
         } catch (RuntimeException failure) {
             Directories.deleteRecursively(checkpoint);

@@ -1,9 +1,9 @@
 package io.blipdb.storage.rocks;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.DurableFiles;
 import io.blipdb.storage.RecoveryPoint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,7 +64,7 @@ final class Checkpoints {
     }
 
     private static void copyLiveFiles(RocksDB.LiveFiles liveFiles, Path source, Path target) throws IOException {
-        MoreFiles.createParentDirectories(target);
+        DurableFiles.createDirectories(target.toAbsolutePath().resolveSibling(""));
         // A backup lies outside the private data directory, and holds every row and password digest.
         Files.createDirectory(
                 target, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
