@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * sort keys of collations. A release that changes any of these adds a version, and keeps the earlier behavior until the
  * log records the new one. See journal/cluster-version.md.
  *
- * <p>A log has version 1, 3 or 4. Release 0.1.0 advertises 1 to 2, and its log says 1.
+ * <p>A log has version 1, 3, 4 or 5. Release 0.1.0 advertises 1 to 2, and its log says 1.
  */
 public record VersionRange(int oldest, int newest) {
     /** The version in the log of release 0.1.0. */
@@ -19,10 +19,16 @@ public record VersionRange(int oldest, int newest) {
     /** The version of release 0.2.0. */
     public static final int VERSION_3 = 3;
 
+    /** The version of release 0.3.0. */
     public static final int VERSION_4 = 4;
 
+    public static final int VERSION_5 = 5;
+
+    /** The only version at which a node of this release serves clients. */
+    public static final int CURRENT_VERSION = VERSION_5;
+
     /** The versions of this release. */
-    public static final VersionRange SUPPORTED = new VersionRange(VERSION_1, VERSION_4);
+    public static final VersionRange SUPPORTED = new VersionRange(VERSION_1, CURRENT_VERSION);
 
     /** The range of a member that was never heard. */
     public static final VersionRange UNKNOWN = new VersionRange(0, 0);

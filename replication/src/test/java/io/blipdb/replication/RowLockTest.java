@@ -8,7 +8,6 @@ import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
 import io.blipdb.replication.testing.Rows;
@@ -201,19 +200,6 @@ class RowLockTest extends ClusterFixture {
         assertThat(commit).isCompleted();
         assertThat(cluster.readValue(0, 1)).isEqualTo(12);
         cluster.assertReplicasAreIdentical();
-    }
-
-    @Test
-    void lockOutlastsTheEndOfAnUpgrade() {
-        cluster.changeClusterVersion(VersionRange.VERSION_3);
-        Transaction holder = executeOn(1, incrementRow(1));
-        CompletableFuture<Void> waiter = startIncrement(2);
-
-        cluster.changeClusterVersion(VersionRange.VERSION_4);
-
-        assertThat(waiter).isNotDone();
-        assertCommits(holder);
-        cluster.awaitSuccess(waiter);
     }
 
     @ParameterizedTest

@@ -80,7 +80,7 @@ class MembershipPlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1", "3, 3", "4, 4", "200, 4"})
+    @CsvSource({"2, 1", "3, 3", "4, 4", "5, 5", "200, 5"})
     void clusterMovesToTheNewestVersionThatAllMembersSupport(int newestVersion, int expectedVersion) {
         Membership oldest = member.replica.getMembership().withClusterVersion(VersionRange.VERSION_1);
         member.replica.appendEntry(new LogEntry(2, member.replica.getPromisedEpoch(), MembershipCodec.encode(oldest)));

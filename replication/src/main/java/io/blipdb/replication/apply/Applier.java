@@ -22,13 +22,13 @@ import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.channel.ChannelOperation;
 import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.channel.ChannelService;
-import io.blipdb.replication.lock.LockEntryFormat;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.replication.upgrade.ReleasedLockProtocol;
 import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
@@ -74,7 +74,8 @@ public final class Applier {
 
     private final Store store;
     private final Group group;
-    private final LockManager locks;
+    private final LockManager lockManager;
+    private final VersionedLocks locks;
     private final Counters counters;
     private final Supplier<PersistentState> stateLoader;
     private final FlushScheduler flushScheduler;
@@ -101,7 +102,7 @@ public final class Applier {
     public Applier(
             Store store,
             Group group,
-            LockManager locks,
+            LockManager lockManager,
             DeltaEvaluator evaluator,
             long windowCapacityBytes,
             Counters counters,
@@ -111,7 +112,8 @@ public final class Applier {
             Ticker ticker) {
         this.store = store;
         this.group = group;
-        this.locks = locks;
+        this.lockManager = lockManager;
+        this.locks = new VersionedLocks(lockManager, new ReleasedLockProtocol(group, ticker));
         this.capture = capture;
         this.writer = new StoreWriter(store::write, writeExecutor);
         this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
@@ -203,6 +205,9 @@ public final class Applier {
     }
 
     public void onTick(Listener listener) {
+        if (appliedState.isPrimary()) {
+            locks.onTick(appliedState.getAppliedSeqno());
+        }
         advanceStaging(listener);
         if (isFlushNeeded || (flushScheduler.isFlushDue() && !locks.isTableOversized())) {
             startPacedFlush();
@@ -296,7 +301,7 @@ public final class Applier {
 
     private long certifyDeliveries(List<Delivery> deliveries, Listener listener) {
         long sizeBytes = 0;
-        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier, locks);
+        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier, lockManager);
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
                 checkState(
@@ -322,8 +327,8 @@ public final class Applier {
     }
 
     private void certifyMessage(Delivery.Message message, Iterator<Writeset> writesets, Listener listener) {
-        if (LockEntryFormat.isLockEntry(message.payload())) {
-            locks.applyEntry(message, certifier.getWindow(), certifier.getChannels());
+        if (VersionedLocks.isLockEntry(message.payload())) {
+            locks.applyEntry(message, certifier);
             return;
         }
         if (Writeset.isMarker(message.payload())) {
@@ -380,7 +385,7 @@ public final class Applier {
         writer.finishWrites();
         try (var completions = new CompletionBatch()) {
             new Publication().publishSnapshot(completions);
-            locks.takeAnswers().accept(completions);
+            lockManager.takeAnswers().accept(completions);
         }
     }
 
@@ -402,7 +407,7 @@ public final class Applier {
     private final class CertifiedBatch implements StoreWriter.BatchEnd {
         private final Publication publication = new Publication();
         private final List<LocalVerdict> verdicts = localVerdicts;
-        private final Consumer<CompletionBatch> lockAnswers = locks.takeAnswers();
+        private final Consumer<CompletionBatch> lockAnswers = lockManager.takeAnswers();
         private final int deliveryCount = certifiedDeliveryCount;
 
         /** A batch that ends within a {@link DeliveryBatch} acknowledges only the earlier ones. */

@@ -34,8 +34,11 @@ public record Writeset(
     /** Names the encoding and the certification rules. A release that changes either adds a version. */
     static final int FORMAT_VERSION = 1;
 
-    /** The first byte of a message that holds lock commands. It needs cluster version 3. */
-    public static final int LOCK_ENTRY_TYPE = 0x10;
+    /** The first byte of a message that holds lock commands. */
+    public static final int LOCK_ENTRY_TYPE = 0x30;
+
+    /** The same under cluster versions 3 and 4. */
+    public static final int RELEASED_LOCK_ENTRY_TYPE = 0x10;
 
     /** Set in the version byte if a {@link CommitTag} follows the header. It needs cluster version 3. */
     static final int TAGGED_FLAG = 0x40;
@@ -53,7 +56,10 @@ public record Writeset(
 
     /** Returns whether {@code payload}, a message of the total order, is no marker, channel operation or lock entry. */
     public static boolean isWriteset(byte[] payload) {
-        return !isMarker(payload) && !ChannelOperation.isOperation(payload) && payload[0] != LOCK_ENTRY_TYPE;
+        return !isMarker(payload)
+                && !ChannelOperation.isOperation(payload)
+                && payload[0] != LOCK_ENTRY_TYPE
+                && payload[0] != RELEASED_LOCK_ENTRY_TYPE;
     }
 
     /** A large payload stays encoded, because its objects would take several times its size on every member. */

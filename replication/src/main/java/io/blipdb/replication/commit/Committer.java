@@ -6,7 +6,6 @@ import com.google.common.base.Ticker;
 import com.google.common.primitives.Longs;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Group;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
@@ -234,8 +233,7 @@ public final class Committer {
 
     private boolean needsStaging(PendingCommit commit, byte[] payload) {
         long accessCount = commit.getAccesses().getAccesses().size();
-        return commit.getSnapshot().getClusterVersion() >= VersionRange.VERSION_3
-                && payload.length + accessCount * ACCESS_WEIGHT_BYTES > maxUnstagedWeightBytes;
+        return payload.length + accessCount * ACCESS_WEIGHT_BYTES > maxUnstagedWeightBytes;
     }
 
     private static void failCommit(PendingCommit commit, Throwable failure) {

@@ -28,7 +28,7 @@ final class HolderMonitor {
     private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
     private static final long HEARTBEAT_LINGER_NANOS = MILLISECONDS.toNanos(1000);
 
-    /** Nodes of cluster version 1 send frames of format 1 on the same channel, which are ignored. */
+    /** A member that has yet to apply the version change sends frames of format 2. */
     private static final int FORMAT_VERSION = 2;
 
     /** A seqno that a node had applied at a time of this node's clock. */

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The locks that make an uncommitted insert visible to locking reads. They need cluster version 4. Their column mask
+ * The locks that make an uncommitted insert visible to locking reads. Their column mask
  * identifies them: that of every other lock on a single key is {@link ColumnMask#ALL}.
  */
 public final class InsertLocks {

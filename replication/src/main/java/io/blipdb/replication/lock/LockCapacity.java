@@ -28,12 +28,6 @@ final class LockCapacity {
     private long lockCount;
     private long keyBytes;
 
-    /** The rule of cluster version 3, which ignores the length of keys and the rest of a waiting request. */
-    static boolean hasRoomByCount(int queuedCount, LockHolder holder, int addedCount) {
-        return queuedCount + addedCount <= MAX_LOCK_COUNT
-                || holder.grantedLocks.size() + addedCount <= SMALL_HOLDER_LOCK_COUNT;
-    }
-
     boolean hasRoom(LockHolder holder, List<Access> addedLocks) {
         return hasRoomWithin(holder, addedLocks, MAX_LOCK_COUNT, MAX_KEY_BYTES);
     }
@@ -57,11 +51,6 @@ final class LockCapacity {
                         && excessBytes <= RESERVED_KEY_BYTES
                         && grantedLocks.size() + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
                         && computeKeyBytes(grantedLocks) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
-    }
-
-    /** Returns whether the rule of cluster version 3 has admitted more than the later one would. */
-    boolean isExceeded() {
-        return keyBytes > 2 * MAX_KEY_BYTES;
     }
 
     void addLock(Access lock) {

@@ -32,7 +32,7 @@ sealed interface LockCommand {
      *
      * @param isInstant whether to release everything once the last lock is granted, which only waits for the holders
      * @param provisionalLocks held locks that are released when the request first waits, or ends without a wait, unless
-     *     they cover one of the {@code locks} that it has passed by then; empty before cluster version 4
+     *     they cover one of the {@code locks} that it has passed by then
      */
     record Acquire(
             long transactionId,
@@ -66,14 +66,6 @@ sealed interface LockCommand {
     /** Releases all locks of the transaction, and cancels its wait. */
     record Release(long transactionId, long requestId) implements Request {}
 
-    /** Changes nothing. Only release 0.2.0 sends it. */
-    record Probe() implements LockCommand {
-        @Override
-        public long transactionId() {
-            return 0;
-        }
-    }
-
     record CancelWait(long transactionId) implements LockCommand {}
 
     /**
@@ -84,7 +76,7 @@ sealed interface LockCommand {
 
     /**
      * Releases a routed transaction whose node has left the view, unless it has had a grant or a takeover since
-     * {@code grantSeqno}. It needs cluster version 4.
+     * {@code grantSeqno}.
      */
     record Expire(long transactionId, long grantSeqno) implements LockCommand {}
 }

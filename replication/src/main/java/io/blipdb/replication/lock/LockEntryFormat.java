@@ -12,7 +12,7 @@ import io.blipdb.replication.lock.LockCommand.TakeOver;
 import io.blipdb.replication.lock.LockCommand.TryAcquire;
 import java.util.List;
 
-/** The encoding of a log entry that holds lock commands. Such entries exist from cluster version 3. */
+/** The encoding of a log entry that holds lock commands. */
 public final class LockEntryFormat {
     private static final int ACQUIRE = 0;
     private static final int TRY_ACQUIRE = 1;
@@ -20,13 +20,12 @@ public final class LockEntryFormat {
     private static final int RELEASE = 3;
     private static final int CANCEL_WAIT = 4;
     private static final int REVOKE = 5;
-    private static final int PROBE = 6;
     private static final int EXPIRE = 7;
 
-    /** An {@link Acquire} that is followed by its provisional locks. It needs cluster version 4. */
+    /** An {@link Acquire} that is followed by its provisional locks. */
     private static final int REACQUIRE = 8;
 
-    /** Added to the type of a request whose identity is followed by its stream. It needs cluster version 4. */
+    /** Added to the type of a request whose identity is followed by its stream. */
     private static final int STREAM_FLAG = 0x40;
 
     private LockEntryFormat() {}
@@ -71,7 +70,6 @@ public final class LockEntryFormat {
             case TakeOver request ->
                 request.identity().writeTo(writer.writeByte(TAKE_OVER).writeVarint(request.requestId()));
             case Release request -> writer.writeByte(RELEASE).writeVarint(request.requestId());
-            case LockCommand.Probe _ -> writer.writeByte(PROBE);
             case LockCommand.Expire expiry -> writer.writeByte(EXPIRE).writeVarint(expiry.grantSeqno());
             case CancelWait _ -> writer.writeByte(CANCEL_WAIT);
             case Revoke revocation ->
@@ -113,7 +111,6 @@ public final class LockEntryFormat {
                         readLocks(reader));
             case TAKE_OVER -> new TakeOver(transactionId, reader.readVarint(), OwnerIdentity.readFrom(reader));
             case RELEASE -> new Release(transactionId, reader.readVarint());
-            case PROBE -> new LockCommand.Probe();
             case EXPIRE -> new LockCommand.Expire(transactionId, reader.readVarint());
             case CANCEL_WAIT -> new CancelWait(transactionId);
             case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readBoolean());

@@ -4,7 +4,6 @@ import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.TransactionException;
@@ -16,12 +15,11 @@ import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
-import java.util.ArrayDeque;
+import io.blipdb.replication.upgrade.ConvertedHolder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,9 +32,7 @@ import org.jspecify.annotations.Nullable;
  * One node's locks: its copy of the {@link LockTable}, which the applier drives, and the requests of its transactions.
  * A future of a request completes once the snapshot with its answer is published, so it also serves as a read barrier.
  * The applier changes the table without this object's monitor, which is taken once when a batch is published.
- *
- * <p>Before cluster version 3 the log cannot carry lock commands. They then go straight to the table, which holds this
- * node's locks alone and has no effect on verdicts. Thread-safe.
+ * Thread-safe.
  */
 public final class LockManager {
     /** Whether a transaction can lock a key without a wait, as far as this node knows. */
@@ -65,8 +61,6 @@ public final class LockManager {
     /** The transactions that have ended here and keep their locks for a takeover, with the time of their end. */
     private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
 
-    private final Queue<LockCommand> localCommands = new ArrayDeque<>();
-    private volatile boolean isReplicated;
     private long nextOrphanSearchNanos;
 
     public LockManager(Group group, ContentionTracker contention, Counters counters, Ticker ticker) {
@@ -74,15 +68,10 @@ public final class LockManager {
         this.contention = contention;
         this.ticker = ticker;
         this.outbox = new LockOutbox(group, ticker);
-        this.requests = new LockRequests(this::queueCommand, counters, group.getEvictionTimeout(), ticker);
+        this.requests = new LockRequests(outbox::addCommand, counters, group.getEvictionTimeout(), ticker);
         this.nextOrphanSearchNanos = ticker.read();
         this.takeoverTimer = new TakeoverTimer(group.getEvictionTimeout(), ticker.read());
         this.monitor = new HolderMonitor(group, takeoverTimer, ticker.read());
-    }
-
-    /** Returns whether locks exclude across nodes, and a granted request serves as a read barrier. */
-    public boolean isReplicated() {
-        return isReplicated;
     }
 
     /**
@@ -198,7 +187,7 @@ public final class LockManager {
                 : locks;
     }
 
-    /** Releases as many of {@code locks} as fit in a request. It needs cluster version 4. */
+    /** Releases as many of {@code locks} as fit in a request. */
     public CompletableFuture<@Nullable Void> releaseProvisionalLocks(LockOwner owner, List<Access> locks) {
         List<Access> fittingLocks = LockSets.takeRequest(locks);
         return sendRequest(
@@ -341,7 +330,6 @@ public final class LockManager {
                     movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
                 } else if (!owner.isEnded) {
                     requests.endTransaction(owner, isInTable, completions);
-                    applyLocalCommands(completions);
                 }
             }
             outbox.flushCommands();
@@ -385,26 +373,20 @@ public final class LockManager {
 
     /** Loads the locks of {@code writesets}, which the applier is about to certify, into the CPU cache. */
     public void prefetchCommits(List<Writeset> writesets) {
-        if (isReplicated) {
-            table.prefetchCommits(writesets);
-        }
+        table.prefetchCommits(writesets);
     }
 
     /** Returns an access for which {@code writeset} must be rejected, or null. */
     public @Nullable Access findLockedAccess(Writeset writeset) {
-        return isReplicated ? table.findLockedAccess(writeset) : null;
+        return table.findLockedAccess(writeset);
     }
 
     public void releaseCommitted(long transactionId, long seqno) {
-        if (isReplicated) {
-            table.releaseCommitted(transactionId, seqno);
-        }
+        table.releaseCommitted(transactionId, seqno);
     }
 
     public void applyView(List<Integer> memberIds, long seqno) {
-        if (isReplicated) {
-            table.retainMembers(memberIds, seqno);
-        }
+        table.retainMembers(memberIds, seqno);
     }
 
     /**
@@ -412,7 +394,7 @@ public final class LockManager {
      * runs the result to tell the transactions, in the order of these calls.
      */
     public Consumer<CompletionBatch> takeAnswers() {
-        if (!isReplicated || (appliedCommands.isEmpty() && events.isEmpty())) {
+        if (appliedCommands.isEmpty() && events.isEmpty()) {
             return _ -> outbox.flushCommands();
         }
         Consumer<CompletionBatch> dispatch = takeEvents();
@@ -424,41 +406,22 @@ public final class LockManager {
         };
     }
 
-    /** Returns whether the heap may have no room for {@link #encodeTable}, as in the replay of an old log. */
-    public boolean isTableOversized() {
-        return table.readTable(LockTable::isOversized);
-    }
-
-    /** Returns the state that belongs to the applier's position; empty before cluster version 3. */
+    /** Returns the state that belongs to the applier's position. */
     public byte[] encodeTable() {
-        return !isReplicated ? new byte[0] : table.readTable(LockTable::encode);
+        return table.readTable(LockTable::encode);
     }
 
-    /** Applies a change of the cluster version. The table stays if both versions replicate it. */
-    public void applyVersion(int clusterVersion) {
-        if (isReplicated && clusterVersion >= VersionRange.VERSION_3) {
-            table.setClusterVersion(clusterVersion);
-        } else {
-            installTable(new byte[0], clusterVersion);
-        }
-    }
-
-    /**
-     * Replaces the table at a start, a full copy or a change of the cluster version. The open transactions lose their
-     * explicit locks, except for those that are carried from the local table into the log.
-     */
-    public synchronized void installTable(byte[] encodedTable, int clusterVersion) {
-        boolean wasReplicated = isReplicated;
-        if (!wasReplicated && clusterVersion < VersionRange.VERSION_3) {
-            return;
-        }
-        List<LockHolder> localHolders =
-                wasReplicated ? List.of() : table.readTable(old -> List.copyOf(old.getHolders()));
+    /** Replaces the table at a start or after a full copy. The open transactions lose their explicit locks. */
+    public synchronized void installTable(byte[] encodedTable) {
         table.replaceTable(LockTable.decode(encodedTable, LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
-        table.setClusterVersion(clusterVersion);
-        isReplicated = clusterVersion >= VersionRange.VERSION_3;
-        localHolders.forEach(requests::publishLocks);
-        requests.handleNewTable(wasReplicated);
+        requests.handleNewTable();
+    }
+
+    /** Starts the table with the holders of the preceding cluster version, under which this node had no transactions. */
+    public void installHolders(List<ConvertedHolder> holders) {
+        var converted = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent);
+        holders.forEach(converted::addConvertedHolder);
+        table.replaceTable(converted);
     }
 
     /** A tick releases what the commands of {@code entry} leave behind. */
@@ -478,21 +441,21 @@ public final class LockManager {
     public void onTick(AppliedState appliedState) {
         long nowNanos = ticker.read();
         contention.onTick(nowNanos);
-        boolean isPrimary = appliedState.isPrimary();
+        boolean isServing = appliedState.isServing();
         changeRequests(completions -> {
-            if (!isPrimary) {
-                requests.failAll(isReplicated, completions);
+            if (!isServing) {
+                requests.failAll(completions);
             }
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
             statementWaits.completeEndedWaits(nowNanos, completions);
-            if (isReplicated && isPrimary) {
+            if (isServing) {
                 takeoverTimer.advanceClock(nowNanos);
                 monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
                 releaseUnmovedLocks(completions);
-                sendMaintenanceCommands(hasQueuedOwner, appliedState.getClusterVersion(), nowNanos);
+                sendMaintenanceCommands(hasQueuedOwner, nowNanos);
             }
         });
-        if (isReplicated && isPrimary) {
+        if (isServing) {
             monitor.sendHeartbeats(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
         }
     }
@@ -512,7 +475,7 @@ public final class LockManager {
     }
 
     /** Revokes the locks of failed holders, and releases those that an earlier process or a lost command has left. */
-    private void sendMaintenanceCommands(boolean hasQueuedOwner, int clusterVersion, long nowNanos) {
+    private void sendMaintenanceCommands(boolean hasQueuedOwner, long nowNanos) {
         if (requests.hasPendingMaintenance()) {
             return;
         }
@@ -522,16 +485,15 @@ public final class LockManager {
         }
         if (nowNanos - nextOrphanSearchNanos >= 0) {
             nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
-            table.readTable(current -> listOrphanCommands(current, clusterVersion))
-                    .forEach(requests::sendMaintenanceCommand);
+            table.readTable(this::listOrphanCommands).forEach(requests::sendMaintenanceCommand);
         }
     }
 
-    private List<LockCommand> listOrphanCommands(LockTable current, int clusterVersion) {
+    private List<LockCommand> listOrphanCommands(LockTable current) {
         List<LockCommand> commands = new ArrayList<>();
         for (LockHolder holder : current.getHolders()) {
             if (holder.memberId != memberId) {
-                if (clusterVersion >= VersionRange.VERSION_4 && monitor.hasExpired(holder.memberId)) {
+                if (monitor.hasExpired(holder.memberId)) {
                     commands.add(new LockCommand.Expire(holder.transactionId, holder.grantSeqno));
                 }
             } else if (!requests.hasOwner(holder.transactionId)) {
@@ -578,19 +540,16 @@ public final class LockManager {
                     Reason.LOCK_LOST, "The copy of a transaction needs a lock that the original does not hold"));
         }
         CompletableFuture<@Nullable Void> answer;
-        try (var completions = new CompletionBatch()) {
-            synchronized (this) {
-                implicitLocks.convertConflicting(owner, keys, (holder, lock) -> {
-                    // The writeset of a committing holder precedes the request in the log.
-                    if (!holder.isCommitting || !isReplicated) {
-                        requests.publishLocks(holder, List.of(lock));
-                    }
-                });
-                answer = requests.sendRequest(owner, requestFactory, purpose, timeoutNanos);
-                applyLocalCommands(completions);
-            }
-            outbox.flushCommands();
+        synchronized (this) {
+            implicitLocks.convertConflicting(owner, keys, (holder, lock) -> {
+                // The writeset of a committing holder precedes the request in the log.
+                if (!holder.isCommitting) {
+                    requests.publishLocks(holder, List.of(lock));
+                }
+            });
+            answer = requests.sendRequest(owner, requestFactory, purpose, timeoutNanos);
         }
+        outbox.flushCommands();
         return answer;
     }
 
@@ -598,25 +557,8 @@ public final class LockManager {
         try (var completions = new CompletionBatch()) {
             synchronized (this) {
                 change.accept(completions);
-                applyLocalCommands(completions);
             }
             outbox.flushCommands();
-        }
-    }
-
-    private void queueCommand(LockCommand command) {
-        if (isReplicated) {
-            outbox.addCommand(command);
-        } else {
-            localCommands.add(command);
-        }
-    }
-
-    private void applyLocalCommands(CompletionBatch completions) {
-        for (LockCommand command = localCommands.poll(); command != null; command = localCommands.poll()) {
-            table.applyCommands(List.of(command), memberId, 0, (_, _) -> false);
-            appliedCommands.add(command);
-            takeEvents().accept(completions);
         }
     }
 

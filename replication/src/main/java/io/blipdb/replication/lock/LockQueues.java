@@ -39,10 +39,6 @@ final class LockQueues {
         rangeCounts[Keys.RESERVATION_KEYSPACE_ID] = 1;
     }
 
-    int getLockCount() {
-        return lockCount;
-    }
-
     boolean mayHaveLockInKeyspace(Access access) {
         return mayHaveLockInKeyspace(Keys.getKeyspaceId(access.key()));
     }

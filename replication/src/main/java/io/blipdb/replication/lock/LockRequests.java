@@ -96,14 +96,6 @@ final class LockRequests {
         }
     }
 
-    void publishLocks(LockHolder holder) {
-        LockOwner owner = owners.get(holder.transactionId);
-        if (owner != null) {
-            publishLocks(
-                    owner, holder.grantedLocks.stream().map(lock -> lock.access).toList());
-        }
-    }
-
     void recordGrant(LockOwner owner, LockPurpose purpose) {
         owner.updateLockNanos = null;
         if (purpose == LockPurpose.EXCLUSION) {
@@ -197,10 +189,10 @@ final class LockRequests {
         }
     }
 
-    /** The table was replaced, so every wait has to be queued again. */
-    void handleNewTable(boolean losesLocks) {
+    /** The table was replaced, so the transactions lose their locks, and every wait has to be queued again. */
+    void handleNewTable() {
         for (long id : List.copyOf(owners.keySet())) {
-            handleEvent(losesLocks ? new LockEvent.LocksLost(id, null) : new LockEvent.WaitRevoked(id));
+            handleEvent(new LockEvent.LocksLost(id, null));
         }
     }
 
@@ -252,9 +244,9 @@ final class LockRequests {
     }
 
     /** The node is outside the primary component. It may leave the view, and serve again before it has applied that. */
-    void failAll(boolean losesLocks, CompletionBatch completions) {
+    void failAll(CompletionBatch completions) {
         for (LockOwner owner : owners.values()) {
-            if (losesLocks && owner.holdsPromisedLocks && owner.lockLoss == null) {
+            if (owner.holdsPromisedLocks && owner.lockLoss == null) {
                 owner.lockLoss = createLockLostException(null);
             }
             if (owner.wait != null) {

@@ -6,13 +6,13 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.upgrade.ConvertedHolder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +57,6 @@ final class LockTable {
     private final NavigableSet<Lock> grantCandidates = new TreeSet<>(Lock.QUEUE_ORDER);
 
     private final LockCapacity capacity = new LockCapacity();
-    private int clusterVersion = VersionRange.SUPPORTED.newest();
     private long arrivalCount;
     private long seqno;
 
@@ -66,17 +65,8 @@ final class LockTable {
         this.listener = listener;
     }
 
-    /** Sets the version whose rules apply to later commands. */
-    void setClusterVersion(int clusterVersion) {
-        this.clusterVersion = clusterVersion;
-    }
-
     boolean isEmpty() {
         return holders.isEmpty();
-    }
-
-    boolean isOversized() {
-        return capacity.isExceeded();
     }
 
     /** See {@link LockCapacity#hasRoomForOptionalLocks}. */
@@ -128,7 +118,7 @@ final class LockTable {
     }
 
     /**
-     * Like {@link #hasConflict} with waiters, for a request that cannot wait. From cluster version 4, a scan that awaits its
+     * Like {@link #hasConflict} with waiters, for a request that cannot wait. A scan that awaits its
      * range counts only up to the first lock that blocks it, where InnoDB would have stopped. Preemptible locks do not count.
      */
     boolean isUnavailable(long transactionId, Access access) {
@@ -155,7 +145,7 @@ final class LockTable {
 
     /** A table lock that waits for the transaction anyway is not starved by its further locks. */
     private boolean passesTableLock(long transactionId, Lock lock) {
-        if (clusterVersion < VersionRange.VERSION_4 || lock.isGranted || !LockSets.isTableLock(lock.access)) {
+        if (lock.isGranted || !LockSets.isTableLock(lock.access)) {
             return false;
         }
         LockHolder holder = holders.findHolder(transactionId);
@@ -166,8 +156,7 @@ final class LockTable {
     }
 
     private boolean isScanBlockedBefore(Lock awaited, byte[] key) {
-        return clusterVersion >= VersionRange.VERSION_4
-                && !LockSets.isTableLock(awaited.access)
+        return !LockSets.isTableLock(awaited.access)
                 && Arrays.compareUnsigned(awaited.access.key(), key) < 0
                 && queues.hasLock(
                         awaited.mode.createLock(awaited.access.key(), key),
@@ -252,7 +241,6 @@ final class LockTable {
                 }
                 listener.onEvent(memberId, new LockEvent.Answered(request.transactionId(), request.requestId(), true));
             }
-            case LockCommand.Probe _ -> {}
             case LockCommand.CancelWait _ -> {
                 if (holder != null) {
                     cancelWait(holder);
@@ -290,7 +278,7 @@ final class LockTable {
         seqno = viewSeqno;
         for (LockHolder holder : List.copyOf(holders.getHolders())) {
             if (!memberIds.contains(holder.memberId)) {
-                if (clusterVersion >= VersionRange.VERSION_4 && holder.hasMovableLocks()) {
+                if (holder.hasMovableLocks()) {
                     cancelWait(holder);
                 } else {
                     removeHolder(holder);
@@ -330,6 +318,26 @@ final class LockTable {
         return table;
     }
 
+    /** Adds a holder of cluster version 4, before any command. */
+    void addConvertedHolder(ConvertedHolder converted) {
+        var identity = new OwnerIdentity(converted.ownerId(), converted.attempt());
+        var holder = new LockHolder(converted.transactionId(), converted.memberId(), identity);
+        holder.isRevoked = converted.isRevoked();
+        holder.firstGrantSeqno = converted.firstGrantSeqno();
+        holder.grantSeqno = converted.grantSeqno();
+        holders.putHolder(holder.transactionId, holder);
+        if (converted.isLatestAttempt()) {
+            holdersByOwnerId.putHolder(identity.ownerId(), holder);
+        }
+        for (ConvertedHolder.GrantedLock granted : converted.locks()) {
+            var lock = new Lock(holder, granted.access(), Lock.FIRST_RANK, granted.arrivalNumber());
+            lock.isGranted = true;
+            holder.grantedLocks.add(lock);
+            addLock(lock);
+            arrivalCount = Math.max(arrivalCount, lock.arrivalNumber);
+        }
+    }
+
     private LockHolder addHolder(LockCommand request, int memberId, OwnerIdentity identity) {
         var holder = new LockHolder(request.transactionId(), memberId, identity);
         LockHolder latest = findLatestAttempt(identity);
@@ -351,11 +359,12 @@ final class LockTable {
         acquireEach(holder, locks, request.provisionalLocks());
     }
 
+    /** Without capacity, a transaction takes whole keyspaces instead of further keys. */
     private List<Access> fitToCapacity(LockHolder holder, List<Access> requestedLocks) {
         boolean omitsInserts = !capacity.hasRoomForOptionalLocks(holder, requestedLocks)
                 && requestedLocks.stream().filter(InsertLocks::isInsertLock).count() > InsertLocks.MAX_GUARANTEED_COUNT;
         List<Access> locks = omitsInserts ? omitLocks(requestedLocks, InsertLocks::isInsertLock) : requestedLocks;
-        return hasCapacity(holder, locks)
+        return capacity.hasRoom(holder, locks)
                 ? locks
                 : LockSets.coverKeyspaces(omitLocks(
                         locks, lock -> InsertLocks.isWaitOnlyLock(lock) || ReferenceLocks.isReferenceLock(lock)));
@@ -363,13 +372,6 @@ final class LockTable {
 
     private static List<Access> omitLocks(List<Access> locks, Predicate<Access> isOmitted) {
         return locks.stream().filter(isOmitted.negate()).toList();
-    }
-
-    /** Without capacity, a transaction takes whole keyspaces instead of further keys. */
-    private boolean hasCapacity(LockHolder holder, List<Access> addedLocks) {
-        return clusterVersion >= VersionRange.VERSION_4
-                ? capacity.hasRoom(holder, addedLocks)
-                : LockCapacity.hasRoomByCount(queues.getLockCount(), holder, addedLocks.size());
     }
 
     private void acquireEach(LockHolder holder, List<Access> locks, List<Access> provisionalLocks) {
@@ -404,14 +406,11 @@ final class LockTable {
     }
 
     /**
-     * From cluster version 4, a statement that awaits {@link TableReadLocks} fails no other transaction. It keeps its
+     * A statement that awaits {@link TableReadLocks} fails no other transaction. It keeps its
      * position in the awaited queue, and requests its granted tables again afterwards. If the cycle remains, its request
      * fails, and the statement repeats it.
      */
     private boolean tryBreakCycleAtTableReaders(LockHolder start) {
-        if (clusterVersion < VersionRange.VERSION_4) {
-            return false;
-        }
         List<LockHolder> readers = listTransitiveWaiters(start).stream()
                 .filter(TableReadLocks::isWaitingReader)
                 .sorted(Comparator.comparingLong(reader -> reader.transactionId))
@@ -448,9 +447,7 @@ final class LockTable {
 
     /** Makes the first request of a transaction wait for the readers that have deferred a lock on one of its tables. */
     private List<Access> prependDeferralWaits(LockHolder holder, List<Access> locks) {
-        if (clusterVersion < VersionRange.VERSION_4
-                || !holder.grantedLocks.isEmpty()
-                || !queues.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
+        if (!holder.grantedLocks.isEmpty() || !queues.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
             return locks;
         }
         return Stream.concat(
@@ -601,7 +598,7 @@ final class LockTable {
             if (hasConflict(holder.transactionId, access, false) || changedSince.test(access, request.sinceSeqno())) {
                 continue;
             }
-            if (!hasCapacity(holder, List.of(access))) {
+            if (!capacity.hasRoom(holder, List.of(access))) {
                 lacksCapacity |= !isHeld(holder.transactionId, access);
             } else if (tryAcquireLock(holder, access, passesScans)) {
                 grantedCount++;
@@ -636,11 +633,9 @@ final class LockTable {
         return true;
     }
 
-    /** From cluster version 4 a single statement needs no queued waiter; see {@link SingleStatementWaits}. */
+    /** A single statement needs no queued waiter; see {@link SingleStatementWaits}. */
     private @Nullable Access findRevocableLock(LockHolder holder) {
-        boolean needsNoWaiter = clusterVersion >= VersionRange.VERSION_4
-                && holder.identity.isSingleStatement()
-                && !holder.grantedLocks.isEmpty();
+        boolean needsNoWaiter = holder.identity.isSingleStatement() && !holder.grantedLocks.isEmpty();
         return needsNoWaiter ? holder.grantedLocks.getFirst().access : findBlockingLock(holder);
     }
 

@@ -5,7 +5,7 @@ import io.blipdb.replication.certification.AccessKind;
 
 /**
  * The update locks of plain reads that lock nothing in InnoDB. Such a lock is exclusive, but covers no other lock, and ends when
- * its holder waits or a request that cannot wait needs its key. Its empty column mask identifies it. It needs cluster version 4.
+ * its holder waits or a request that cannot wait needs its key. Its empty column mask identifies it.
  */
 public final class PreemptibleLocks {
     private PreemptibleLocks() {}

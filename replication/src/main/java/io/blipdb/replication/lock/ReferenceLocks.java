@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The locks between a child row and its foreign key parent. A reference lock conflicts only with a parent lock, which is an
- * exclusive lock in all other respects, so children do not exclude the updates of their parent. They need cluster version 4.
+ * exclusive lock in all other respects, so children do not exclude the updates of their parent.
  */
 public final class ReferenceLocks {
     private ReferenceLocks() {}

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * The locks that publish the reservations of uncommitted guarded deltas; see {@link io.blipdb.replication.DeltaEvaluator}.
- * Each has a key of its own, so only a wait-only lock waits for one. They need cluster version 4.
+ * Each has a key of its own, so only a wait-only lock waits for one.
  */
 public final class ReservationLocks {
     private ReservationLocks() {}

@@ -222,10 +222,6 @@ final class SharedLockTable {
         changeTable(current -> current.retainMembers(memberIds, seqno));
     }
 
-    void setClusterVersion(int clusterVersion) {
-        changeTable(current -> current.setClusterVersion(clusterVersion));
-    }
-
     void replaceTable(LockTable replacement) {
         changeTable(_ -> table = replacement);
     }

@@ -6,8 +6,8 @@ import io.blipdb.replication.certification.Access;
 import java.util.List;
 
 /**
- * Classifies the locks of a statement that waits for {@code LOCK TABLES ... READ} or the global read lock. From cluster
- * version 4, {@link LockTable} defers its granted table locks to break a cycle, since no client has been told of them.
+ * Classifies the locks of a statement that waits for {@code LOCK TABLES ... READ} or the global read lock.
+ * {@link LockTable} defers its granted table locks to break a cycle, since no client has been told of them.
  */
 final class TableReadLocks {
     private TableReadLocks() {}

@@ -256,8 +256,8 @@ public final class ReplicaCore {
                 services.locks().onBroadcastFailed(entry, failure);
             } else if (context instanceof ChannelService.Request request) {
                 request.applied().completeExceptionally(AppliedState.createNotPrimaryException());
-            } else {
-                services.committer().onBroadcastFailed((PendingCommit) context, failure);
+            } else if (context instanceof PendingCommit commit) {
+                services.committer().onBroadcastFailed(commit, failure);
             }
         }
 

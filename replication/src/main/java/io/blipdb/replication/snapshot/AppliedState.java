@@ -1,5 +1,6 @@
 package io.blipdb.replication.snapshot;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.ConflictWindow;
 import java.util.Comparator;
@@ -71,6 +72,11 @@ public final class AppliedState implements AutoCloseable {
 
     public boolean isPrimary() {
         return primary;
+    }
+
+    /** Returns whether the node is in the primary component, and the cluster has the version of this release. */
+    public boolean isServing() {
+        return primary && getClusterVersion() == VersionRange.CURRENT_VERSION;
     }
 
     /** Returns a future that completes on {@code executor} once {@code seqno} is applied, or is already complete. */

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Annotation;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
@@ -169,7 +168,6 @@ public final class ReplicatedTransaction implements Transaction {
         checkState(!ended, "The transaction has ended");
         if (snapshot.isPresent()
                 || !plannedLocks.isEmpty()
-                || !services.locks().isReplicated()
                 || !services.appliedState().isPrimary()) {
             return false;
         }
@@ -429,9 +427,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void addAnnotation(byte[] key, byte[] value) {
-        if (snapshot.getCurrent().getClusterVersion() >= VersionRange.VERSION_4) {
-            putUncertified(Annotation.encodeKey(getWriteCount()), new Annotation(key, value).encodeValue());
-        }
+        putUncertified(Annotation.encodeKey(getWriteCount()), new Annotation(key, value).encodeValue());
     }
 
     @Override
@@ -611,11 +607,10 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     private List<Access> planLocks(List<Access> accesses) {
-        boolean hasReferenceLocks = services.appliedState().getClusterVersion() >= VersionRange.VERSION_4;
         List<Access> references = new ArrayList<>();
         List<Access> otherAccesses = new ArrayList<>();
         for (Access access : accesses) {
-            if (hasReferenceLocks && access.kind() == AccessKind.REFERENCE && access.end() == null) {
+            if (access.kind() == AccessKind.REFERENCE && access.end() == null) {
                 references.add(ReferenceLocks.createReferenceLock(access.key()));
             } else {
                 otherAccesses.add(access);

@@ -4,7 +4,6 @@ import static io.blipdb.replication.transaction.StatementClaims.concat;
 
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
@@ -128,7 +127,7 @@ final class TransactionLocks {
 
     /**
      * The locks that the unconfirmed executions of this statement have requested and the transaction did not hold. If it kept
-     * them while it waits, it would lock out of key order. Empty before cluster version 4.
+     * them while it waits, it would lock out of key order.
      */
     private List<Access> provisionalLocks = List.of();
 
@@ -213,9 +212,7 @@ final class TransactionLocks {
 
     /** Claims the table lock of {@code keyspaceId}, and the marker on which SKIP LOCKED waits for it. */
     void claimKeyspace(int keyspaceId, AccessKind kind) {
-        if (hasInsertLocks()) {
-            claims.addRead(ReservationLocks.createTableMarker(keyspaceId));
-        }
+        claims.addRead(ReservationLocks.createTableMarker(keyspaceId));
         claimRead(
                 LockSets.createTableLock(kind, Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId)),
                 LockWaitPolicy.WAIT);
@@ -232,7 +229,7 @@ final class TransactionLocks {
             return read;
         }
         Access parentLock = ReferenceLocks.createParentLock(read);
-        if (hasInsertLocks() && !settings.ignoresOpenInserts() && !passesReferences(read)) {
+        if (!settings.ignoresOpenInserts() && !passesReferences(read)) {
             return parentLock;
         }
         if (excludesReaders() && !holdsLock(parentLock)) {
@@ -284,8 +281,7 @@ final class TransactionLocks {
             referencedKeys.add(key);
         }
         List<Access> parents = exists ? claims.parentKeys : claims.absentParentKeys;
-        if (hasInsertLocks()
-                && !settings.ignoresOpenInserts()
+        if (!settings.ignoresOpenInserts()
                 && settings.getStatementKind() != StatementKind.BACKGROUND
                 && parents.size() < LockSets.MAX_LOCK_COUNT) {
             parents.add(ReferenceLocks.createReferenceLock(key));
@@ -311,13 +307,9 @@ final class TransactionLocks {
         int maxCount = isUnique && settings.getStatementKind() != StatementKind.APPEND
                 ? InsertLocks.MAX_COUNT
                 : LockSets.MAX_LOCK_COUNT;
-        if (excludesReaders() && hasInsertLocks() && inserts.size() < maxCount) {
+        if (excludesReaders() && inserts.size() < maxCount) {
             inserts.add(InsertLocks.createInsertLock(key));
         }
-    }
-
-    private boolean hasInsertLocks() {
-        return services.appliedState().getClusterVersion() >= VersionRange.VERSION_4;
     }
 
     /** Precedes a scan that no validation covers. Once per statement, it moves the snapshot if earlier reads permit that. */
@@ -410,7 +402,7 @@ final class TransactionLocks {
         }
         LockOwner owner = settings.getLockOwner();
         if (!owner.hasSentCommand()) {
-            updateLock = isPreemptible && hasInsertLocks()
+            updateLock = isPreemptible
                     ? PreemptibleLocks.createLock(key)
                     : Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
             List<Access> locks = List.of(updateLock);
@@ -523,9 +515,7 @@ final class TransactionLocks {
      * reservations already, and a single statement needs one only beside those of open transactions.
      */
     void claimReservation(GuardedDelta delta, int deltaNumber, byte[] value) {
-        if (!hasInsertLocks()
-                || settings.ignoresOpenInserts()
-                || (!excludesReaders() && !manager.hasReservations(delta.key()))) {
+        if (settings.ignoresOpenInserts() || (!excludesReaders() && !manager.hasReservations(delta.key()))) {
             return;
         }
         byte[] reservation =
@@ -619,7 +609,7 @@ final class TransactionLocks {
     }
 
     private boolean isAbsentKeyLock(Access lock) {
-        return hasInsertLocks() && !InsertLocks.isInsertLock(lock) && snapshot.readValue(lock.key()) == null;
+        return !InsertLocks.isInsertLock(lock) && snapshot.readValue(lock.key()) == null;
     }
 
     /** Returns {@code access} for each former keyspace in which another transaction holds a conflicting lock. */
@@ -678,7 +668,7 @@ final class TransactionLocks {
         LockOwner owner = settings.getLockOwner();
         CompletableFuture<@Nullable Void> answer = manager.requestAvailableLocks(owner, locks, maxCount, sinceSeqno);
         return snapshot.continueAfter(snapshot.recordBarrier(answer), () -> {
-            hasBarrier |= manager.isReplicated();
+            hasBarrier = true;
             List<Access> denied = manager.listDenied(owner, locks, maxCount);
             services.contention().recordDeniedCount(denied.size());
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
@@ -837,9 +827,7 @@ final class TransactionLocks {
         /** A wait-only lock cannot replace {@code lock} if that is a range, or if its holders have shared locks. */
         private Access preferWaitOnlyLock(Access lock) {
             Access waitOnly = InsertLocks.createWaitOnlyLock(lock.key());
-            return lock.end() == null && hasInsertLocks() && manager.hasConflictingHolder(owner, waitOnly)
-                    ? waitOnly
-                    : lock;
+            return lock.end() == null && manager.hasConflictingHolder(owner, waitOnly) ? waitOnly : lock;
         }
 
         CompletableFuture<@Nullable Void> lockReads() {
@@ -870,7 +858,7 @@ final class TransactionLocks {
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
             List<Access> request = addReferences(locks);
-            if (excludes && hasInsertLocks() && missing.size() == accesses.size()) {
+            if (excludes && missing.size() == accesses.size()) {
                 markUpdateLockProvisional(locks);
                 return replaceLocks(request, keys, purpose, () -> lockFurtherInserts(listUnlockedInserts()));
             }
@@ -978,7 +966,7 @@ final class TransactionLocks {
             }
             // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
             hasAwaitedHolders = true;
-            boolean isLogRound = manager.isReplicated() && !locks.isEmpty() && !owner.hasSentCommand();
+            boolean isLogRound = !locks.isEmpty() && !owner.hasSentCommand();
             return acquireLocks(locks, keys, LockPurpose.INSTANT, () -> {
                 followsLogRound = isLogRound;
                 throw statement.restartOnLatestSnapshot();
@@ -1089,7 +1077,7 @@ final class TransactionLocks {
         private CompletableFuture<@Nullable Void> completeConfirmation() {
             provisionalLocks = List.of();
             holdsOnlyUnconfirmedLocks = false;
-            if (promisesReads && manager.isReplicated()) {
+            if (promisesReads) {
                 claims.recordPromise();
             }
             discardClaims();
@@ -1130,14 +1118,14 @@ final class TransactionLocks {
                     ? null
                     : manager.acquireLocks(
                             owner, locks, keys, replacedLocks, purpose, settings.getLockWaitTimeoutNanos());
-            hasBarrier |= wait != null && manager.isReplicated();
+            hasBarrier |= wait != null;
             return continueAfter(wait == null ? null : snapshot.recordBarrier(wait), nextStep);
         }
 
         /** A request that queues holds its earlier locks until its timeout is known, and a client could close a cycle. */
         private CompletableFuture<@Nullable Void> acquireWithoutQueueing(
                 List<Access> locks, TransactionSnapshot.Step nextStep) {
-            hasBarrier |= manager.isReplicated();
+            hasBarrier = true;
             return continueAfter(
                     snapshot.recordBarrier(manager.requestAvailableLocks(owner, locks, locks.size(), Long.MAX_VALUE)),
                     () -> {

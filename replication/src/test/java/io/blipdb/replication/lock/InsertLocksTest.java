@@ -29,6 +29,9 @@ class InsertLocksTest {
         }
 
         assertThat(events).hasSize(IMPORT_COUNT).hasOnlyElementsOfType(LockEvent.Answered.class);
-        assertThat(table.getQueues().getLockCount()).isEqualTo(50_000);
+        assertThat(table.getHolders().stream()
+                        .mapToInt(holder -> holder.grantedLocks.size())
+                        .sum())
+                .isEqualTo(50_000);
     }
 }

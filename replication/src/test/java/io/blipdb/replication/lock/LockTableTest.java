@@ -3,12 +3,9 @@ package io.blipdb.replication.lock;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.sun.management.ThreadMXBean;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
@@ -152,26 +149,6 @@ class LockTableTest {
         assertThat(table.findHolder(1).grantedLocks).hasSize(100_001);
     }
 
-    /** A failure means that this release would grant in another order than release 0.2.0. */
-    @Test
-    void eventsOfClusterVersionThreeNeverChange() {
-        var random = new Random(1);
-        Hasher hasher = Hashing.murmur3_128().newHasher();
-        for (int round = 0; round < 3000; round++) {
-            var table = new LockTable(
-                    BUCKET_COUNT,
-                    (_, event) -> hasher.putLong(event.transactionId())
-                            .putUnencodedChars(event.getClass().getSimpleName()));
-            table.setClusterVersion(VersionRange.VERSION_3);
-            for (int seqno = 1; seqno <= 60; seqno++) {
-                applyCommand(table, createRandomCommand(random, seqno, 2 + round % 5));
-                encodeHolders(table).forEach(hasher::putBytes);
-            }
-        }
-
-        assertThat(hasher.hash().toString()).isEqualTo("801aa89ba11305f2e7fa19806a77a416");
-    }
-
     @Test
     void overlappingRangesAreStoredOnce() {
         var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
@@ -214,16 +191,6 @@ class LockTableTest {
         }
 
         assertThat(table.encode().length).isBetween(11 << 20, 13 << 20);
-    }
-
-    @Test
-    void clusterVersionThreeKeepsItsLimitByCount() {
-        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
-        table.setClusterVersion(VersionRange.VERSION_3);
-
-        applyCommand(table, new LockCommand.Acquire(1, 1, OwnerIdentity.NONE, false, createLongKeyLocks(0, 5000)));
-
-        assertThat(table.findHolder(1).grantedLocks).hasSize(5000);
     }
 
     @Test

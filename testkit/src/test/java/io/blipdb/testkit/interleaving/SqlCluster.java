@@ -60,18 +60,19 @@ final class SqlCluster implements AutoCloseable {
 
     SqlCluster(long seed, UnaryOperator<Variant> variantDecorator) {
         scheduler = new Scheduler(seed);
+        Variant variant = variantDecorator.apply(new ThreadSafeBroadcasts(scheduler));
         cluster = new SimulatedCluster(new SimulationContext(
-                scheduler,
-                createProfile(),
-                variantDecorator.apply(new ThreadSafeBroadcasts(scheduler)),
-                new Trace(scheduler, null),
-                new RowDeltaEvaluator()));
+                scheduler, createProfile(), variant, new Trace(scheduler, null), new RowDeltaEvaluator()));
         cluster.getNodes().forEach(cluster::startNode);
         Progress.awaitCondition(scheduler, "the cluster has formed", cluster::areAllPrimary, cluster);
         for (SimulatedNode node : cluster.getNodes()) {
             var options = new SqlEngineOptions(
                     node.toString(), "", 2, Duration.ofHours(1), Path.of(System.getProperty("java.io.tmpdir")));
-            engines.add(new SqlEngine(node.getProcess().getTransactionManager(), options, Map::of));
+            TransactionManager manager = node.getProcess().getTransactionManager();
+            engines.add(new SqlEngine(
+                    variant instanceof FirstClusterVersion first ? first.decorateManager(manager) : manager,
+                    options,
+                    Map::of));
         }
     }
 

@@ -85,17 +85,6 @@ class UpgradeKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "row_locks_are_local_during_upgrade", message = "the second lock.*but was: 0")
-    void rowLockExcludesOnOtherNodes() {
-        cluster.executeScript(first, "BEGIN; SELECT * FROM shop.customer FOR UPDATE");
-
-        assertThat(cluster.awaitResult(second.submitStatement("SELECT * FROM shop.customer FOR UPDATE NOWAIT"))
-                        .errorNumber())
-                .as("the second lock")
-                .isEqualTo(Response.LOCK_NOT_AVAILABLE);
-    }
-
-    @Test
     @ExpectedFailure(issue = "unmigrated_table_equates_characters", message = "the names.*could not find.*O'Brien")
     void deleteKeepsARowWithAnotherApostrophe() {
         cluster.executeScript(
