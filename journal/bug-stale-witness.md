@@ -39,3 +39,22 @@ atomically with each acknowledgement. A fourth copy of each commit would end the
 
 The loss needs all other holders to be unreachable. Any running peer that saw a later acknowledgement exposes the rollback with its next heartbeat.
 `SimulatedRollbackTest.machineThatIsRolledBackWithItsMemoryCompletesNoQuorum` is expected to fail.
+
+## Two volumes that return to stale witnesses: fixed
+
+**Symptom.** With one of five members down, two volumes moved to other machines, were truthfully confirmed there, and returned rolled back to their first machines while the other two holders were cut off.
+Real processes sold a seat twice. The generations did not help, because no running member held the view that recorded them.
+
+**Fix.** The witness file names the attachment of the volume, and confirms nothing after it has changed. It still exposes a disk that is older than it.
+
+| Candidate for the attachment id | Measured on Linux 7.3, mounting one image twice |
+|---|---|
+| Device number | 7:4 both times |
+| Mount id | Rejected above |
+| `diskseq` of the device (used) | 43, then 45. It does not change if a shared disk stays attached. |
+| Inode number of `/sys/fs/ext4/DEVICE` (used) | 30316, then 30370. It also changes when the device stays attached. |
+
+A file system without a single block device has neither, and keeps the earlier limit of one volume. Distrusting its witness would make every crash there a reboot.
+A witness of release 0.3.0 has no id and is trusted once, so an upgrade is no reboot.
+
+**Cost.** Unmounting the volume counts as a reboot. **Tests.** `VolumeAttachmentTest`, `MappedWitnessTest`. The five real processes now wait for the holders.

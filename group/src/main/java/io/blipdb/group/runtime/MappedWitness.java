@@ -15,9 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Witness} in a mapped file on a memory file system, so a write needs no system call. The first byte selects
- * one of two slots, or neither, and changes only after the slot is complete.
+ * one of two slots, or neither, and changes only after the slot is complete. The header also names the attachment of the
+ * data volume that the state was written for.
  */
 public final class MappedWitness implements Witness {
+    /** The attachment id of a volume whose driver has none, and in a file of a release up to 0.3.0. */
+    public static final long UNKNOWN_ATTACHMENT = 0;
+
+    private static final int ATTACHMENT_OFFSET = Long.BYTES;
     private static final int SLOT_BYTES = 64;
     private static final int FILE_BYTES = 3 * SLOT_BYTES;
     private static final byte FIRST_SLOT = 1;
@@ -25,7 +30,8 @@ public final class MappedWitness implements Witness {
 
     private final ByteBuffer memory;
 
-    public MappedWitness(Path file) throws IOException {
+    /** {@code attachmentId} must change whenever the data volume is attached to this machine again. */
+    public MappedWitness(Path file, long attachmentId) throws IOException {
         try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
             if (channel.size() != FILE_BYTES) {
                 // This allocates the page. On a full file system, a store to a hole would end the process.
@@ -33,6 +39,13 @@ public final class MappedWitness implements Witness {
             }
             memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
         }
+        long previousAttachmentId = memory.getLong(ATTACHMENT_OFFSET);
+        State state = readState();
+        if (state != null && previousAttachmentId != UNKNOWN_ATTACHMENT && previousAttachmentId != attachmentId) {
+            // The volume may have run on another machine. The state still exposes a disk that is older than it.
+            writeState(state.withoutConfirmation());
+        }
+        memory.putLong(ATTACHMENT_OFFSET, attachmentId);
     }
 
     @Override

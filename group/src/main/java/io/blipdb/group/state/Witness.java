@@ -34,6 +34,11 @@ public interface Witness {
             long nextIncarnation) {
         static final State EMPTY = new State(0, 0, 0, LogPosition.ZERO, LogPosition.ZERO, 0);
 
+        /** Returns a state that confirms no disk. */
+        public State withoutConfirmation() {
+            return new State(incarnation, 0, promisedEpoch, acknowledged, committed, 0);
+        }
+
         State withNextIncarnation(long next) {
             return new State(incarnation, confirmedGeneration, promisedEpoch, acknowledged, committed, next);
         }

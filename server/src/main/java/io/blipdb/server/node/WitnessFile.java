@@ -41,7 +41,7 @@ public final class WitnessFile {
         Path file = getPath(config);
         try {
             prepareDirectory(file.resolveSibling(""));
-            return new MappedWitness(file);
+            return new MappedWitness(file, VolumeAttachment.readId(config.dataDirectory()));
         } catch (IOException e) {
             if (config.runtimeDirectory().isPresent()) {
                 throw e;
