@@ -6,6 +6,6 @@
 
 **Cause.** `RowConverter.convertValue` gives the error value to every zero that is a `BIT`, or whose text is no member.
 
-**Not fixed.** Converting them as text was tried. A table copy does not know the SQL mode, so it then refused them in every mode.
+**Fix.** The branch is gone: such a zero is 1265 in every SQL mode, and the table stays as it is. This had been rejected once, because MySQL accepts it outside strict mode. But `ALTER TABLE` converts all other values strictly in any mode too.
 
-**Test.** `SqlKnownIssuesTest.alterTableRefusesAZeroThatIsNoMember`, an expected failure.
+**Test.** `ConversionComparisonTest.alterTableRefusesAZeroThatIsNoMember`.

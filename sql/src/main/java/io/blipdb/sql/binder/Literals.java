@@ -16,7 +16,6 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.TemporalParser;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -107,9 +106,7 @@ public final class Literals {
         String text = (String) requireNonNull(literal.value());
         TemporalParser.Result<?> parsed = TemporalParser.parseDateTime(text);
         if (literal.kind() == LiteralKind.TIME) {
-            parsed = TemporalParser.isDateTime(text) && !Version3Rules.keepsEarlierBinding()
-                    ? null
-                    : TemporalParser.parseTime(text, ZoneOffset.UTC);
+            parsed = TemporalParser.isDateTime(text) ? null : TemporalParser.parseTime(text, ZoneOffset.UTC);
         }
         if (parsed == null
                 || parsed.isTruncated()

@@ -7,7 +7,6 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,7 +33,7 @@ final class TimeAmounts {
 
     /** Returns NULL in place of each value of {@code amount} if its type has a date. */
     static Expression rejectDate(Expression amount) {
-        return amount.type().hasDate() && !Version3Rules.keepsEarlierBinding()
+        return amount.type().hasDate()
                 ? Derivation.of(amount.type()).apply(Operand.asValue(amount), (_, _) -> null)
                 : amount;
     }

@@ -1,7 +1,6 @@
 package io.blipdb.sql.expression;
 
 import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -38,7 +37,6 @@ public final class CachedValue implements Evaluator {
         return exposesBranches
                         && body instanceof CaseSelection selection
                         && body.type().kind() == TypeKind.DECIMAL
-                        && !Version3Rules.keepsEarlierBinding()
                 ? selection.mapFirstCondition(shared::clearValueBefore)
                 : shared.clearValueBefore(body);
     }

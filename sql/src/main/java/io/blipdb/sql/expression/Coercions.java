@@ -13,20 +13,13 @@ import io.blipdb.sql.type.convert.Conversions;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts implicit conversions into expressions. */
 public final class Coercions {
-    private static final ScopedValue<Boolean> REPLACES_INVALID_TEXT = ScopedValue.newInstance();
 
     private Coercions() {}
-
-    /** Runs {@code binding} such that a binary literal which is not valid text gets U+FFFD instead of error 3854. */
-    public static <T> T bindReplacingInvalidText(Supplier<T> binding) {
-        return ScopedValue.where(REPLACES_INVALID_TEXT, true).call(binding::get);
-    }
 
     /** Returns {@code operand} converted to {@code target}, without enforcing the target's length or range. */
     public static Expression coerceTo(Expression operand, SqlType target) {
@@ -68,9 +61,7 @@ public final class Coercions {
     }
 
     private static boolean requiresValidText(SqlType target) {
-        return !REPLACES_INVALID_TEXT.isBound()
-                && target.family() == TypeFamily.STRING
-                && target.collation().findBinaryFormat() == null;
+        return target.family() == TypeFamily.STRING && target.collation().findBinaryFormat() == null;
     }
 
     /** Like {@link #coerceFamily} for an {@code operand} that a function returns. Bytes that are invalid text are error 3854. */

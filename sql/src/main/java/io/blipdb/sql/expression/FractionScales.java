@@ -3,7 +3,6 @@ package io.blipdb.sql.expression;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.convert.TemporalParser;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -42,6 +41,6 @@ public final class FractionScales {
         if (parsed == null) {
             return fallback;
         }
-        return parsed.scale() > timeScale && !Version3Rules.keepsEarlierBinding() ? parsed.scale() : timeScale;
+        return parsed.scale() > timeScale ? parsed.scale() : timeScale;
     }
 }

@@ -20,7 +20,6 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +44,7 @@ public final class ControlFlowFunctions {
         registry.define(
                 "any_value",
                 1,
-                call -> call.getType(0).hasMembers() && !Version3Rules.keepsEarlierBinding()
+                call -> call.getType(0).hasMembers()
                         ? new MemberText(Coercions.convertMembersToText(call.get(0)))
                         : Coercions.coerceTo(call.get(0), call.getType(0).withoutTruthMarker()));
         registry.define("greatest", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, 1));

@@ -148,6 +148,11 @@ public enum Collation {
         return namedCollation != null && this != WIDE_GENERAL_CI;
     }
 
+    /** Returns the collation whose name and id this one has. */
+    public Collation getNamedCollation() {
+        return namedCollation == null ? this : namedCollation;
+    }
+
     public Collation atVersion(CollationVersion version) {
         Collation named = namedCollation == null ? this : namedCollation;
         return version == CollationVersion.VERSION_1 ? PREDECESSORS.getOrDefault(named, named) : named;

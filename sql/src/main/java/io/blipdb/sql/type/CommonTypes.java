@@ -49,7 +49,7 @@ public final class CommonTypes {
             return left;
         }
         if (left.getId() == right.getId()) {
-            return left.atVersion(CollationVersion.VERSION_2);
+            return left.getNamedCollation();
         }
         if (left == Collation.BINARY || right == Collation.BINARY) {
             return Collation.BINARY;

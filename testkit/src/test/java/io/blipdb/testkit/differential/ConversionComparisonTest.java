@@ -275,4 +275,21 @@ class ConversionComparisonTest {
         servers.assertSameResult("SET @value = %s; PREPARE query FROM \"SELECT %s\"; EXECUTE query USING @value"
                 .formatted(value, expression));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIT(1)", "DECIMAL(3, 2)"})
+    void alterTableRefusesAZeroThatIsNoMember(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE seat (sold %s);
+                INSERT INTO seat VALUES (0);
+                ALTER TABLE seat MODIFY sold ENUM('0', '1')""".formatted(type));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CAST(IF(id = 1, 2, price) AS CHAR) = '2'", "TIME(CONCAT(':', id)) IS NOT NULL"})
+    void checkConvertsLikeAQuery(String condition) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price DECIMAL(5, 2), CHECK (%s));
+                INSERT INTO sale VALUES (1, 1)""".formatted(condition));
+    }
 }

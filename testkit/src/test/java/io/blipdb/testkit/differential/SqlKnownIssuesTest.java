@@ -144,18 +144,6 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"BIT(1)", "DECIMAL(3, 2)"})
-    @ExpectedFailure(
-            issue = "alter_to_enum_erases_unmatched_zero",
-            message = "MySQL: error 1265, BlipDB: \\d+ affected")
-    void alterTableRefusesAZeroThatIsNoMember(String type) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (sold %s);
-                INSERT INTO seat VALUES (0);
-                ALTER TABLE seat MODIFY sold ENUM('0', '1')""".formatted(type));
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {"SELECT sale.*, ? AS note FROM sale", "SELECT * FROM (SELECT 1 AS id, 0 AS price, ? AS note) d"})
     @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: \\[x], BlipDB: error 1406")
@@ -294,15 +282,6 @@ class SqlKnownIssuesTest {
                 CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
                 INSERT INTO seat VALUES ('a');
                 SELECT %s FROM seat""".formatted(expression));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"CAST(IF(id = 1, 2, price) AS CHAR) = '2'", "TIME(CONCAT(':', id)) IS NOT NULL"})
-    @ExpectedFailure(issue = "stored_expression_keeps_earlier_conversion", message = "MySQL: 1 affected, BlipDB: error")
-    void checkConvertsLikeAQuery(String condition) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price DECIMAL(5, 2), CHECK (%s));
-                INSERT INTO sale VALUES (1, 1)""".formatted(condition));
     }
 
     @ParameterizedTest

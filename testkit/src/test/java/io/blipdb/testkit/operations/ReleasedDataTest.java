@@ -2,7 +2,7 @@ package io.blipdb.testkit.operations;
 
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -55,17 +55,20 @@ class ReleasedDataTest {
     }
 
     @Test
-    void viewWithABinaryLiteralKeepsItsResult() throws Exception {
+    void viewWithABinaryLiteralIsRefusedUntilItIsReplaced() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
             LocalNode node = cluster.getNode("node1");
             Path backup = BACKUP.getParent().resolveSibling("release-0.1.0-view/backup");
             Operator.runBlipDb(0, "backup", "restore", Operator.formatConfigOption(node), backup);
             cluster.start();
 
-            assertThatCode(() -> assertThat(executeSql(node, "SELECT * FROM shop.seat_checksum"))
-                            .containsExactly("1994328735"))
-                    .as("the view")
-                    .doesNotThrowAnyException();
+            assertThatThrownBy(() -> executeSql(node, "SELECT * FROM shop.seat_checksum"))
+                    .hasFieldOrPropertyWithValue("errorCode", 3854);
+            assertThat(executeSql(node, "SHOW CREATE VIEW shop.seat_checksum").get(1))
+                    .containsIgnoringCase("crc32");
+            executeSql(node, "CREATE OR REPLACE VIEW shop.seat_checksum AS SELECT CRC32(CONCAT(BINARY 'a', 0xFF)) crc");
+            assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.seat_checksum"))
+                    .containsExactly("1");
         }
     }
 }

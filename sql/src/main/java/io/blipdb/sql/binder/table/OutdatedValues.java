@@ -7,7 +7,6 @@ import io.blipdb.sql.binder.BuiltInFunctions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
-import io.blipdb.sql.function.json.JsonText;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.CollationVersion;
@@ -46,7 +45,7 @@ public final class OutdatedValues {
      * the rules of version 3, JSON text does not yield to the collation of a second column, and some conversions differ.
      */
     public static boolean mayDifferFromQuery(Column column, Table table) {
-        return column.usesVersion3Rules() && (hasEarlierBinding(column, table) || mayParseTemporalText(column, table));
+        return column.usesVersion3Rules() && mayParseTemporalText(column, table);
     }
 
     /**
@@ -54,25 +53,7 @@ public final class OutdatedValues {
      * so that queries can use it. An earlier binding must stay, because it has determined the column's type.
      */
     public static boolean getsCurrentRules(Column column, Table table) {
-        return column.isHidden()
-                && isRecomputedByMigration(column, table)
-                && mayParseTemporalText(column, table)
-                && !hasEarlierBinding(column, table);
-    }
-
-    private static boolean hasEarlierBinding(Column column, Table table) {
-        String text = requireNonNull(column.source().expression());
-        if (TableExpressions.hasChangedConversion(text, table.getColumns())) {
-            return true;
-        }
-        List<ExpressionNode> nodes = TableExpressions.listNodes(text);
-        return nodes.stream()
-                                .filter(ExpressionNode.ColumnReference.class::isInstance)
-                                .count()
-                        > 1
-                && nodes.stream()
-                        .anyMatch(node ->
-                                node instanceof ExpressionNode.FunctionCall call && JsonText.isResultOf(call.name()));
+        return column.isHidden() && isRecomputedByMigration(column, table) && mayParseTemporalText(column, table);
     }
 
     /** The rules of version 3 parse malformed dates and times differently, which only the values of a row can reveal. */

@@ -8,25 +8,20 @@ import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.ParsePhaseException;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.function.json.JsonText;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of a table definition to rows of that table, independently of any session. */
@@ -37,33 +32,8 @@ public final class TableExpressions {
         return bindText(text, createScope(columns));
     }
 
-    /** Release 0.2.0 can have stored {@code text} and checked rows with it, so it keeps the results of that release. */
     public static Expression bindText(String text, Scope scope) {
-        return bindWithRules(true, () -> bindStoredText(text, scope));
-    }
-
-    private static Expression bindWithRules(boolean usesVersion3Rules, Supplier<Expression> binding) {
-        Expression bound = Version3Rules.callAction(usesVersion3Rules, binding);
-        return Derivation.of(bound.type())
-                .withInheritedNullability()
-                .withCoercibility(bound.coercibility())
-                .build(
-                        List.of(bound),
-                        (row, context) -> Version3Rules.<@Nullable Object>callAction(
-                                usesVersion3Rules, () -> bound.evaluate(row, context)));
-    }
-
-    /** Returns whether the binding of {@code text} depends on the {@link Version3Rules}. */
-    static boolean hasChangedConversion(String text, List<Column> columns) {
-        return Version3Rules.affectsBinding(
-                () -> JsonText.bindWithInheritedCoercibility(() -> bindStoredText(text, createScope(columns))));
-    }
-
-    /** Release 0.1.0 accepted binary literals that are not valid text, and its tables must stay usable. */
-    private static Expression bindStoredText(String text, Scope scope) {
-        ExpressionNode root = SqlParser.parseExpression(text);
-        return Coercions.bindReplacingInvalidText(
-                () -> new ExpressionBinder(new SessionlessBindingContext(), scope).bind(root));
+        return new ExpressionBinder(new SessionlessBindingContext(), scope).bind(SqlParser.parseExpression(text));
     }
 
     /** Binds the expression of {@code column}, which is generated or has a computed default. */
@@ -72,18 +42,23 @@ public final class TableExpressions {
     }
 
     public static Expression bindSource(Column column, Scope scope) {
-        String text = Objects.requireNonNull(column.source().expression());
-        if (column.usesVersion3Rules()) {
-            return JsonText.bindWithInheritedCoercibility(() -> bindText(text, scope));
-        }
+        return bindText(Objects.requireNonNull(column.source().expression()), scope);
+    }
+
+    /**
+     * Like {@link #bindSource}, but a default of an earlier release that this one refuses fails only the statements that
+     * evaluate it.
+     */
+    public static Expression bindOrDeferError(Column column, List<Column> columns) {
         try {
-            return bindWithRules(false, () -> bindStoredText(text, scope));
-        } catch (ParsePhaseException invalidLiteral) {
-            if (column.isGenerated()) {
-                throw invalidLiteral;
-            }
-            // DDL refuses such a default, so an earlier release has stored it.
-            return bindText(text, scope);
+            return bindSource(column, columns);
+        } catch (SqlException refusal) {
+            return Derivation.of(column.type()).build(List.of(new RowValue(0, column.type(), true)), (_, _) -> {
+                throw SqlException.withMessage(
+                        refusal.getCode(),
+                        "The expression of column '%s' must be replaced with ALTER TABLE: %s"
+                                .formatted(column.name(), refusal.getMessage()));
+            });
         }
     }
 

@@ -26,7 +26,6 @@ import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.JsonValue;
-import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
@@ -196,8 +195,9 @@ public final class RowConverter {
             if ((type.kind() == TypeKind.YEAR || type.kind() == TypeKind.BIT) && value instanceof Double fraction) {
                 return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
             }
-            if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0 && !hasMemberText(value, sourceType, type)) {
-                return "";
+
+            if (type.kind() == TypeKind.ENUM && sourceType.kind() == TypeKind.BIT && number.longValue() == 0) {
+                throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1);
             }
             if ((type.isString() && !type.isLargeObject())
                     || type.kind() == TypeKind.JSON
@@ -222,11 +222,6 @@ public final class RowConverter {
             throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1);
         }
         return assignValue(column, value, sourceType);
-    }
-
-    private boolean hasMemberText(Object number, SqlType sourceType, SqlType enumType) {
-        return sourceType.kind() != TypeKind.BIT
-                && Members.findIndex(enumType, Conversions.toUnquotedText(number, sourceType, context)) >= 0;
     }
 
     private static boolean parsesJsonText(SqlType type) {
@@ -260,8 +255,7 @@ public final class RowConverter {
     }
 
     private @Nullable Object assignValue(Column column, @Nullable Object value, SqlType type) {
-        return new ColumnAssigner(column.name(), column.type(), column.usesVersion3Rules())
-                .assign(value, type, 1, context);
+        return new ColumnAssigner(column.name(), column.type()).assign(value, type, 1, context);
     }
 
     private ColumnMapping createMapping(int position, ColumnChanges changes) {

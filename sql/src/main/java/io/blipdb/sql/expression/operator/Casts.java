@@ -28,7 +28,6 @@ import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.NumericConversions;
 import io.blipdb.sql.type.convert.NumericPrefix;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
@@ -70,11 +69,10 @@ public final class Casts {
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
             case STRING -> {
                 // The selected branch keeps its own scale, and a BIT value its bytes.
-                Expression source = operand instanceof CaseSelection
-                                && operand.type().isNumeric()
-                                && !Version3Rules.keepsEarlierBinding()
-                        ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
-                        : operand;
+                Expression source =
+                        operand instanceof CaseSelection && operand.type().isNumeric()
+                                ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
+                                : operand;
                 yield derivation.apply(
                         Operand.asValue(source),
                         (value, context) -> toCharacters(value, source.type(), target, hasLength, context));

@@ -3,10 +3,13 @@ package io.blipdb.sql.function.json;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.type.JsonValue;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.json.JsonPath;
 import io.blipdb.sql.type.json.JsonPathParser;
 import java.util.ArrayList;
@@ -70,5 +73,10 @@ final class JsonArguments {
             pairs.add(keyConverter.apply(index).combineWith(asElement(call, index + 1), Map::entry));
         }
         return Operand.ofAll(pairs);
+    }
+
+    /** Derives text of {@code type} that a JSON function returns. It yields to the collation of a column. */
+    static Derivation deriveText(SqlType type) {
+        return Derivation.of(type).withCoercibility(Coercibility.LITERAL);
     }
 }

@@ -38,7 +38,7 @@ public final class JsonConstruction {
         registry.define(
                 "json_pretty",
                 1,
-                call -> JsonText.deriveResult(SqlType.JSON_TEXT)
+                call -> JsonArguments.deriveText(SqlType.JSON_TEXT)
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> JsonWriter.formatPretty(document)));
         registry.define(
                 "json_quote",
@@ -127,7 +127,7 @@ public final class JsonConstruction {
         if (call.getType(0).isNumeric() || call.getType(0).isTemporal()) {
             throw new SqlException(ErrorCode.INCORRECT_TYPE, 1, call.name());
         }
-        return JsonText.deriveResult(SqlType.ofString(length, Collation.UTF8MB4_BIN));
+        return JsonArguments.deriveText(SqlType.ofString(length, Collation.UTF8MB4_BIN));
     }
 
     private static String requireText(Object value, Call call) {

@@ -61,7 +61,7 @@ public final class JsonInspection {
         registry.define(
                 "json_type",
                 1,
-                call -> JsonText.deriveResult(SqlType.ofVarchar(17, Collation.UTF8MB4_BIN))
+                call -> JsonArguments.deriveText(SqlType.ofVarchar(17, Collation.UTF8MB4_BIN))
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> getTypeName(document)));
         registry.define("json_valid", 1, JsonInspection::bindValidity);
     }

@@ -16,7 +16,6 @@ import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.TemporalConversions;
-import io.blipdb.sql.type.convert.Version3Rules;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -89,8 +88,7 @@ public final class TimeFunctions {
         for (int index = 0; index < operands.length; index++) {
             // Beside a value with a date, MySQL reads text as a date, so a T can precede its time of day.
             if (call.getType(index).family() == TypeFamily.STRING
-                    && call.getType(1 - index).hasDate()
-                    && !Version3Rules.keepsEarlierBinding()) {
+                    && call.getType(1 - index).hasDate()) {
                 scale = Math.max(scale, FractionScales.getDateOrTimeScale(operands[index]));
                 operands[index] = ParameterValue.normalizeIsoText(operands[index]);
             }

@@ -7,14 +7,12 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +37,6 @@ record Environment(
     Environment enterView(View view, @Nullable LockingClause locking) {
         return new Environment(
                 null, Map.of(), Stream.concat(views.stream(), Stream.of(view)).toList(), locking);
-    }
-
-    /** Runs {@code binding} of the definition of {@code view} by the rules for literals of the release that created it. */
-    static <T> T bindDefinition(View view, Supplier<T> binding) {
-        return view.collation() == null ? Coercions.bindReplacingInvalidText(binding) : binding.get();
     }
 
     Environment withCommonTable(String name, CommonTableBinder table) {

@@ -128,7 +128,7 @@ public final class RowSourcePlanner {
             return false;
         }
         state.getContext().recordTableName(name, view.view().name());
-        var _ = Environment.bindDefinition(view.view(), () -> addViewDefinition(view, reference));
+        addViewDefinition(view, reference);
         readsColumns = false;
         presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
         return true;

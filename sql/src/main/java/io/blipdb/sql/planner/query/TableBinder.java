@@ -198,9 +198,7 @@ final class TableBinder {
         }
         Relation query;
         try {
-            query = Environment.bindDefinition(
-                    view,
-                    () -> bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking)));
+            query = bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking));
         } catch (SqlException error) {
             throw INVALID_VIEW_CAUSES.contains(error.getCode())
                     ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)

@@ -49,8 +49,7 @@ final class VirtualColumns {
                 column.table(), table.getPrimaryIndex().getColumnPositions().getFirst());
         keyColumn.markRead();
         Expression key = keyColumn.toValue();
-        ColumnAssigner assigner =
-                new ColumnAssigner(definition.name(), definition.type(), definition.usesVersion3Rules());
+        ColumnAssigner assigner = new ColumnAssigner(definition.name(), definition.type());
         return Derivation.of(definition.type())
                 .withNullable(column.toValue().nullable())
                 .withCoercibility(Coercibility.IMPLICIT)

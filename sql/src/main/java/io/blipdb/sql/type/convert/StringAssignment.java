@@ -125,7 +125,7 @@ final class StringAssignment {
         }
         String text = assigned.getText();
         long number = readMemberNumber(assigned, text, MAX_SET_NUMBER_LENGTH);
-        if (bits == 0 && !text.isEmpty() && text.length() <= MAX_SET_NUMBER_LENGTH && !Version3Rules.isEnabled()) {
+        if (bits == 0 && !text.isEmpty() && text.length() <= MAX_SET_NUMBER_LENGTH) {
             // MySQL reads text that sets no bit as a number, even if it has only spaces.
             isValid = false;
         }
@@ -160,14 +160,14 @@ final class StringAssignment {
     }
 
     private static String trimMemberText(AssignedValue assigned) {
-        return assigned.target().collation() == Collation.BINARY_MEMBERS && !Version3Rules.isEnabled()
+        return assigned.target().collation() == Collation.BINARY_MEMBERS
                 ? assigned.getText()
                 : Values.trimTrailingSpaces(assigned.getText());
     }
 
     /** A space before the comma of a SET is significant even in a PAD SPACE collation. */
     private static int findMemberIndex(SqlType target, String text) {
-        return text.endsWith(" ") && !Version3Rules.isEnabled() ? -1 : Members.findIndex(target, text);
+        return text.endsWith(" ") ? -1 : Members.findIndex(target, text);
     }
 
     /** Returns -1 if the value is no number, and its {@code text} no integer of up to {@code maxLength} characters. */
@@ -178,8 +178,8 @@ final class StringAssignment {
         if (assigned.value() instanceof Number number) {
             return number.longValue();
         }
-        boolean isInteger = Version3Rules.isEnabled()
-                || (text.length() <= maxLength && INTEGER_TEXT.matcher(text).matches());
+        boolean isInteger =
+                text.length() <= maxLength && INTEGER_TEXT.matcher(text).matches();
         return isInteger
                 ? Objects.requireNonNullElse(
                         Longs.tryParse(CharMatcher.anyOf(" +").trimLeadingFrom(text.strip())), -1L)

@@ -140,10 +140,9 @@ public final class TemporalConversions {
             return new TemporalParser.Result<>(time, true, source.scale(), false);
         }
         if (isNumber(source)) {
-            // Unlike a string, a large number still saturates.
+
             String digits = NumericConversions.toDecimal(value, source, context).toPlainString();
-            return Version3Rules.<TemporalParser.@Nullable Result<Duration>>callAction(
-                    true, () -> TemporalParser.parseTime(digits, context.getTimeZone()));
+            return TemporalParser.parseTimeOfNumber(digits, context.getTimeZone());
         }
         return TemporalParser.parseTime(toText(value, source, context), context.getTimeZone());
     }

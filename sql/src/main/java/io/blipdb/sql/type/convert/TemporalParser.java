@@ -83,6 +83,15 @@ public final class TemporalParser {
 
     /** Returns null if {@code text} is not a valid time. The result can exceed the range of TIME. */
     public static @Nullable Result<Duration> parseTime(String text, ZoneId timeZone) {
+        return parseTime(text, timeZone, MAX_FIRST_FIELD + 1);
+    }
+
+    /** Like {@link #parseTime}, for the {@code digits} of a number. Unlike a string, a large number saturates. */
+    static @Nullable Result<Duration> parseTimeOfNumber(String digits, ZoneId timeZone) {
+        return parseTime(digits, timeZone, Integer.MAX_VALUE);
+    }
+
+    private static @Nullable Result<Duration> parseTime(String text, ZoneId timeZone, long firstFieldLimit) {
         TemporalParser parser = new TemporalParser(text);
         Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parser.readZonedDateTime(timeZone) : null;
         if (dateTime != null && dateTime.hasTime()) {
@@ -103,7 +112,7 @@ public final class TemporalParser {
                                 && (DATE_AND_HOUR.matcher(text).lookingAt() || parser.isCompactIsoDateTime()))
                         || digitCount == MIN_DATETIME_LENGTH
                         || digitCount == MIN_DATETIME_LENGTH + 2);
-        return isInvalidDateTime ? null : parser.readTime();
+        return isInvalidDateTime ? null : parser.readTime(firstFieldLimit);
     }
 
     /** Returns {@code text} without the UTC offset, such as {@code +05:30}, that follows its time of day. */
@@ -124,8 +133,7 @@ public final class TemporalParser {
 
     private boolean isCompactIsoDateTime() {
         return text.length() >= MIN_DATETIME_LENGTH
-                && COMPACT_ISO_DATETIME.matcher(text).lookingAt()
-                && !Version3Rules.isEnabled();
+                && COMPACT_ISO_DATETIME.matcher(text).lookingAt();
     }
 
     private @Nullable Result<LocalDateTime> readDateTime() {
@@ -134,7 +142,7 @@ public final class TemporalParser {
                 || text.charAt(digitCount) == '.'
                 || (digitCount > 4 && text.charAt(digitCount) == 'T');
         int compactLength = digitCount;
-        if (isCompact && !Version3Rules.isEnabled()) {
+        if (isCompact) {
             // The T counts as a digit, and only a fraction can follow the fields.
             compactLength = text.length() - COMPACT_FIELDS.trimLeadingFrom(text).length();
             if (compactLength == text.length() ? hasTrailingWhitespace : text.charAt(compactLength) != '.') {
@@ -154,7 +162,7 @@ public final class TemporalParser {
             return null;
         }
         long micros = fieldCount == DATETIME_FIELD_COUNT ? readFractionMicros() : 0;
-        isSuffixRejected = hasInvalidSuffix(fieldCount) && !Version3Rules.isEnabled();
+        isSuffixRejected = hasInvalidSuffix(fieldCount);
         if (isSuffixRejected) {
             return null;
         }
@@ -200,21 +208,19 @@ public final class TemporalParser {
     }
 
     /** Reads {@code [-][D ]hh:mm[:ss][.fraction]} or {@code [-]hhmmss[.fraction]}. */
-    private @Nullable Result<Duration> readTime() {
-        // Release 0.2.0 requires the hour, and limits the first field to 31 bits.
-        boolean usesVersion3Rules = Version3Rules.isEnabled();
+    private @Nullable Result<Duration> readTime(long firstFieldLimit) {
         boolean isNegative = text.startsWith("-");
         scale = 0;
         position = isNegative ? 1 : 0;
-        boolean omitsHour = !usesVersion3Rules && text.startsWith(":", position) && isDigitAt(position + 1);
+        boolean omitsHour = text.startsWith(":", position) && isDigitAt(position + 1);
         if (!isDigitAt(position) && !text.startsWith(".") && !omitsHour) {
             return null;
         }
-        long hours = readNumber(Integer.MAX_VALUE, usesVersion3Rules ? Integer.MAX_VALUE : MAX_FIRST_FIELD + 1);
+        long hours = readNumber(Integer.MAX_VALUE, firstFieldLimit);
         if (hours > MAX_FIRST_FIELD) {
             return null;
         }
-        if (!usesVersion3Rules && text.startsWith(" :", position) && isDigitAt(position + 2)) {
+        if (text.startsWith(" :", position) && isDigitAt(position + 2)) {
             position++;
         }
         boolean hasDays = skipBeforeDigit(' ');

@@ -337,20 +337,6 @@ class CollationMigrationTest {
                 .isEmpty();
     }
 
-    @Test
-    void binaryLiteralThatIsNotValidTextKeepsItsResult() {
-        createAtVersion1("CREATE TABLE t (a VARCHAR(9), b VARCHAR(9), checksum BIGINT AS (CRC32(CONCAT(a, 0xFF, b))))");
-        String checksumOfRelease = "3501822242";
-        client.execute("INSERT INTO t (a, b) VALUES ('a', 'b')");
-        assertThat(client.queryRow("SELECT checksum FROM t")).isEqualTo(checksumOfRelease);
-
-        finishGroup(migration.startNextGroup().orElseThrow());
-
-        assertThat(getVersion("t")).isEqualTo(CollationVersion.VERSION_2);
-        assertThat(client.queryRow("SELECT checksum FROM t")).isEqualTo(checksumOfRelease);
-        assertThat(client.getErrorNumber("SELECT CONCAT(a, 0xFF) FROM t")).isEqualTo(3854);
-    }
-
     private void finishAllGroups() {
         for (OptionalInt id = migration.startNextGroup(); id.isPresent(); id = migration.startNextGroup()) {
             finishGroup(id.getAsInt());

@@ -33,10 +33,11 @@ public final class ColumnWriter {
         this.column = table.getColumns().get(position);
         this.position = position;
         this.tableName = table.getName();
-        this.assigner = new ColumnAssigner(column.name(), column.type(), column.usesVersion3Rules());
+        this.assigner = new ColumnAssigner(column.name(), column.type());
         this.constantDefault = isRequired() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault();
-        this.sourceExpression =
-                column.source().expression() == null ? null : TableExpressions.bindSource(column, table.getColumns());
+        this.sourceExpression = column.source().expression() == null
+                ? null
+                : TableExpressions.bindOrDeferError(column, table.getColumns());
         this.onUpdateExpression = bindOptionalText(column.onUpdateExpression(), table);
     }
 
@@ -95,9 +96,7 @@ public final class ColumnWriter {
 
     /** Returns the value to store. NULL for the AUTO_INCREMENT column of a new row is left for its generator. */
     public @Nullable Object convertValue(@Nullable Object value, SqlType type, WriteContext context) {
-        Object stored = column.isGenerated()
-                ? assigner.assign(value, type, context.getRowNumber(), context.getStatement())
-                : assigner.assignWrittenValue(value, type, context.getRowNumber(), context.getStatement());
+        Object stored = assigner.assign(value, type, context.getRowNumber(), context.getStatement());
         if (stored != null || column.nullable() || (column.isAutoIncrement() && context.isInserting())) {
             return stored;
         }
