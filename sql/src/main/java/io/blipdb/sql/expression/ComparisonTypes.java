@@ -82,13 +82,12 @@ final class ComparisonTypes {
         return isExact ? SqlType.WIDEST_DECIMAL : SqlType.DOUBLE;
     }
 
-    /** A quoted number must not lose digits against an exact column or a computed DECIMAL. */
+    /**
+     * Text keeps all its digits against an exact number, since adjacent 64-bit ids are equal as doubles. MySQL does so
+     * only for a constant or an index lookup, and MariaDB always.
+     */
     private static boolean comparesExactly(Expression exact, Expression other) {
-        return isColumnAndConstant(exact, other)
-                || (exact.type().kind() == TypeKind.DECIMAL
-                        && !exact.variability().isFixedInStatement()
-                        && other.type().isString()
-                        && other.variability().isFixedInStatement());
+        return other.type().isString() || isColumnAndConstant(exact, other);
     }
 
     private static boolean exceedsSignedRange(SqlType integerType) {

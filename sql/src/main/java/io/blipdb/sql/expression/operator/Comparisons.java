@@ -91,19 +91,25 @@ public final class Comparisons {
     }
 
     public static Expression createBetween(Expression operand, Expression low, Expression high) {
-        // One numeric limit makes both comparisons of a string numeric.
-        boolean isNumeric = operand.type().isString()
-                && (low.type().isNumeric() || high.type().isNumeric());
-        isNumeric |= comparesPlaceholderAsNumber(operand, List.of(low, high));
         return CachedValue.shareOperand(
-                isNumeric
-                        ? Coercions.coerceTo(operand, SqlType.DOUBLE)
-                        : ListedStrings.toCommonType(operand, List.of(low, high)),
+                toBetweenOperand(operand, List.of(low, high)),
                 value -> Logic.createAnd(List.of(
                         createLenient(
                                 ComparisonOperator.GREATER_OR_EQUAL, ComparisonOperands.keepOwnType(value, low), low),
                         createLenient(
                                 ComparisonOperator.LESS_OR_EQUAL, ComparisonOperands.keepOwnType(value, high), high))));
+    }
+
+    /** One numeric limit makes both comparisons of a string numeric. They are exact unless a limit is a DOUBLE. */
+    private static Expression toBetweenOperand(Expression operand, List<Expression> limits) {
+        if (operand.type().isString()
+                && limits.stream().anyMatch(limit -> limit.type().isNumeric())) {
+            boolean isExact = limits.stream().noneMatch(limit -> limit.type().family() == TypeFamily.DOUBLE);
+            return Coercions.coerceTo(operand, isExact ? SqlType.WIDEST_DECIMAL : SqlType.DOUBLE);
+        }
+        return comparesPlaceholderAsNumber(operand, limits)
+                ? Coercions.coerceTo(operand, SqlType.DOUBLE)
+                : ListedStrings.toCommonType(operand, limits);
     }
 
     /** A placeholder of a temporal conditional need not be a valid date or time if all {@code values} are numbers. */
