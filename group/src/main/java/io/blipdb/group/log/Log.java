@@ -82,4 +82,7 @@ public interface Log {
      * of the consumer's durable position and all pins; the value may decrease. Initially everything is retained.
      */
     void retainFrom(long seqno);
+
+    /** Keeps the entries from {@code seqno} on beyond the disk budget, in at most half of what the log could occupy. */
+    void retainForMembers(long seqno);
 }

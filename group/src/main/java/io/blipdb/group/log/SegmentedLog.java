@@ -16,8 +16,6 @@ import org.slf4j.LoggerFactory;
 
 /** A {@link Log} in segment files. This class holds the owner thread's state; {@link LogWriter} holds the disk's. */
 public final class SegmentedLog implements Log, Closeable {
-    /** Each new segment rewrites the manifest, which lists them all, so more would delay commits. */
-    private static final int MAX_BACKLOG_SEGMENT_COUNT = 4096;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
 
@@ -32,11 +30,11 @@ public final class SegmentedLog implements Log, Closeable {
     private final LogReader reader;
     private final EpochIndex epochs;
     private final MemoryTail tail;
+    private final RetentionPolicy retention;
     private final Queue<PendingSync> pendingSyncs = new ArrayDeque<>();
     private List<Mutation> mutations = new ArrayList<>();
-    private List<Segment> segmentsWithinBudget = List.of();
-    private long spaceLimitBytes = Long.MAX_VALUE;
-    private long backlogSeqno = Long.MAX_VALUE;
+    private List<Segment> checkedSegments = List.of();
+
     private long firstSeqno;
     private long retainedSeqno;
     private long releasedSeqno;
@@ -53,6 +51,7 @@ public final class SegmentedLog implements Log, Closeable {
     private SegmentedLog(LogDirectory directory, LogOptions options, LogExecutors executors) throws IOException {
         this.options = options;
         this.executors = executors;
+        retention = new RetentionPolicy(options.retentionBytes());
         hintStore = new HintStore(directory, executors);
         ManifestStore manifestStore = new ManifestStore(directory);
         LogVerifier.Result verified = LogVerifier.verifyLog(directory, manifestStore);
@@ -200,6 +199,7 @@ public final class SegmentedLog implements Log, Closeable {
     @Override
     public void retainFrom(long seqno) {
         retainedSeqno = Math.min(seqno, getLastSeqno() + 1);
+        checkedSegments = List.of();
         if (retainedSeqno > requiredSeqno) {
             requiredSeqno = retainedSeqno;
             mutations.add(new Mutation.SetRequiredSeqno(requiredSeqno));
@@ -208,19 +208,32 @@ public final class SegmentedLog implements Log, Closeable {
 
     /** Lowers the disk budget to a quarter of what the log could occupy, so that old entries never fill the volume. */
     public void reportFreeSpace(long freeBytes) {
-        spaceLimitBytes = (getSizeBytes() + freeBytes) / 4;
-        segmentsWithinBudget = List.of();
+        retention.setCapacityBytes(getSizeBytes() + freeBytes);
+        checkedSegments = List.of();
     }
 
     /** Keeps the entries from {@code seqno} on beyond the configured budget, as far as the free space allows. */
     public void retainBacklog(long seqno) {
-        backlogSeqno = seqno;
-        segmentsWithinBudget = List.of();
+        retention.setBacklogSeqno(seqno);
+        checkedSegments = List.of();
+    }
+
+    @Override
+    public void retainForMembers(long seqno) {
+        retention.setMemberSeqno(seqno);
+        checkedSegments = List.of();
+    }
+
+    /** Keeps the entries from {@code seqno} on at any size. The caller must stop writes when the result says so. */
+    public RetentionStatus retainUnarchived(long seqno) {
+        retention.setUnarchivedSeqno(seqno);
+        checkedSegments = List.of();
+        return new RetentionStatus(firstSeqno, retention.isArchiveBacklogFull(writer.getSegments()));
     }
 
     /** Returns the disk space of the segments in use. Any thread may call it. */
     public long getSizeBytes() {
-        return writer.getSegments().stream().mapToLong(Segment::sizeBytes).sum();
+        return RetentionPolicy.sumBytes(writer.getSegments());
     }
 
     /** Closes the open file. The executors must have stopped. */
@@ -297,35 +310,15 @@ public final class SegmentedLog implements Log, Closeable {
         }
     }
 
-    private long computeBudgetBytes(List<Segment> segments) {
-        long backlogBytes = 0;
-        for (Segment segment : segments.reversed().subList(0, Math.min(segments.size(), MAX_BACKLOG_SEGMENT_COUNT))) {
-            backlogBytes += segment.sizeBytes();
-            if (segment.firstSeqno() <= backlogSeqno) {
-                break;
-            }
-        }
-        return Math.min(spaceLimitBytes, Math.max(options.retentionBytes(), backlogBytes));
-    }
-
     private void enforceRetention() {
         List<Segment> segments = writer.getSegments();
-        if (segments.equals(segmentsWithinBudget)) {
+        if (segments.equals(checkedSegments)) {
             return;
         }
-        long excessBytes = getSizeBytes() - computeBudgetBytes(segments);
-        if (excessBytes <= 0) {
-            segmentsWithinBudget = segments;
-        }
-        long limitSeqno = Math.min(retainedSeqno, requiredSeqno);
-        int firstIndex = 0;
-        while (excessBytes > 0
-                && firstIndex + 1 < segments.size()
-                && segments.get(firstIndex + 1).firstSeqno() <= limitSeqno) {
-            excessBytes -= segments.get(firstIndex++).sizeBytes();
-        }
-        if (segments.get(firstIndex).firstSeqno() > firstSeqno) {
-            firstSeqno = segments.get(firstIndex).firstSeqno();
+        checkedSegments = segments;
+        long keptSeqno = retention.findFirstSeqno(segments, Math.min(retainedSeqno, requiredSeqno));
+        if (keptSeqno > firstSeqno) {
+            firstSeqno = keptSeqno;
             epochs.discardBefore(firstSeqno - 1);
             mutations.add(new Mutation.DiscardBefore(firstSeqno));
         }

@@ -2,12 +2,13 @@ package io.blipdb.group.order;
 
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.format.Session;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Keeps the entries that a restart of the local store, or a running full copy, would replay. */
+/** Keeps the entries that a restart of the local store or a running full copy would replay, or a member lacks. */
 public final class LogRetention {
     private final NodeContext context;
     private final Map<Object, Long> pinnedSeqnos = new HashMap<>();
@@ -38,14 +39,18 @@ public final class LogRetention {
     /** No member asks again for entries that it has applied and synced, and they would survive young collections. */
     public void releaseAppliedEntries(long localAppliedSeqno) {
         long seqno = localAppliedSeqno;
+        long memberSeqno = localAppliedSeqno;
         for (Peer peer : context.peers().getRemotes()) {
-            seqno = Math.min(
-                    seqno,
-                    Math.min(
-                            peer.getStatus().appliedSeqno(),
-                            peer.getAcknowledged().seqno()));
+            long peerSeqno = Math.min(
+                    peer.getStatus().appliedSeqno(), peer.getAcknowledged().seqno());
+            seqno = Math.min(seqno, peerSeqno);
+            // A member of the view would stop serving its clients for a full copy.
+            if (context.replica().getMembership().getSession(peer.getId()).sessionId() != Session.NONE) {
+                memberSeqno = Math.min(memberSeqno, peerSeqno);
+            }
         }
         context.replica().getLog().releaseCached(seqno);
+        context.replica().getLog().retainForMembers(memberSeqno + 1);
     }
 
     private void updateLog() {

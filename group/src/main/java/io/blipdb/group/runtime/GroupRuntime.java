@@ -8,6 +8,7 @@ import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.log.FileSystemLogDirectory;
 import io.blipdb.group.log.LogExecutors;
 import io.blipdb.group.log.LogOptions;
+import io.blipdb.group.log.RetentionStatus;
 import io.blipdb.group.log.SegmentedLog;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.state.Witness;
@@ -92,6 +93,11 @@ public final class GroupRuntime implements Closeable {
         loop.execute(() -> log.retainBacklog(seqno));
     }
 
+    /** See {@link SegmentedLog#retainUnarchived}. Any thread may call it, also before the group is started. */
+    public CompletableFuture<RetentionStatus> retainUnarchived(long seqno) {
+        return CompletableFuture.supplyAsync(() -> log.retainUnarchived(seqno), loop);
+    }
+
     /** Makes durable whatever earlier calls on the group have written. It never completes after a failure. */
     public CompletableFuture<?> syncLog() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -123,7 +129,11 @@ public final class GroupRuntime implements Closeable {
 
     private void measureFreeSpace(Path directory) {
         long freeBytes = directory.toFile().getUsableSpace();
-        loop.execute(() -> log.reportFreeSpace(freeBytes));
+        loop.execute(() -> {
+            log.reportFreeSpace(freeBytes);
+            // The log discards segments only when it syncs, and a full disk may have stopped all commits.
+            log.sync(() -> {});
+        });
     }
 
     private static ThreadFactory createThreadFactory(String threadName) {

@@ -219,6 +219,51 @@ class SegmentedLogTest {
     }
 
     @Test
+    void entriesThatAMemberLacksOutlastTheBacklogButDoNotFillTheVolume() throws IOException {
+        LogFixture fixture = new LogFixture(directory, new LogOptions(4096, 8192, 0));
+        fixture.log.retainForMembers(1);
+        fixture.commitEntries(900, 1);
+        fixture.log.retainFrom(900);
+        fixture.log.reportFreeSpace(2 * fixture.log.getSizeBytes());
+        fixture.commitEntries(2, 1);
+        assertThat(fixture.log.getFirstSeqno()).isEqualTo(1);
+
+        fixture.log.reportFreeSpace(0);
+        fixture.commitEntries(2, 1);
+        assertThat(fixture.log.getFirstSeqno()).isGreaterThan(300);
+    }
+
+    @Test
+    void unarchivedEntriesAreKeptAndReportedBeyondTheSpaceLimit() throws IOException {
+        LogFixture fixture = new LogFixture(directory, new LogOptions(4096, 8192, 0));
+        fixture.log.retainUnarchived(300);
+        fixture.commitEntries(900, 1);
+        fixture.log.retainFrom(900);
+        assertThat(fixture.log.retainUnarchived(300).isArchiveBacklogFull()).isFalse();
+
+        fixture.log.reportFreeSpace(0);
+        fixture.commitEntries(2, 1);
+
+        assertThat(fixture.log.getFirstSeqno()).isBetween(2L, 300L);
+        assertThat(fixture.log.retainUnarchived(300).isArchiveBacklogFull()).isTrue();
+        assertThat(fixture.log.retainUnarchived(900).isArchiveBacklogFull()).isFalse();
+    }
+
+    @Test
+    void unarchivedEntriesAreReportedBeyondTheSegmentLimit() throws IOException {
+        LogFixture fixture = new LogFixture(directory, new LogOptions(256, 8192, 0));
+        fixture.log.retainUnarchived(1);
+        while (!fixture.log.retainUnarchived(1).isArchiveBacklogFull()) {
+            assertThat(fixture.log.getLastSeqno()).isLessThan(100_000);
+            fixture.commitEntries(100, 1);
+            fixture.log.retainFrom(fixture.log.getLastSeqno());
+        }
+        fixture.commitEntries(100, 1);
+
+        assertThat(fixture.log.getFirstSeqno()).isEqualTo(1);
+    }
+
+    @Test
     void readThatOverlapsATruncationReturnsTheNewEntries() throws IOException {
         LogFixture fixture = new LogFixture(directory);
         fixture.commitEntries(40, 1);

@@ -113,4 +113,7 @@ public final class MemoryLog implements Log {
 
     @Override
     public void retainFrom(long seqno) {}
+
+    @Override
+    public void retainForMembers(long seqno) {}
 }

@@ -109,4 +109,9 @@ public class ForwardingLog implements Log {
     public void retainFrom(long seqno) {
         delegate.retainFrom(seqno);
     }
+
+    @Override
+    public void retainForMembers(long seqno) {
+        delegate.retainForMembers(seqno);
+    }
 }

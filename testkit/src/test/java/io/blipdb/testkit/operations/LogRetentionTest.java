@@ -10,7 +10,6 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,14 +17,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LogRetentionKnownIssuesTest {
+class LogRetentionTest {
     private static final long VOLUME_BYTES = 512L << 20;
 
     /** Each has 1 MB, so together they are three times the default {@code log_retention}. */
     private static final int COMMIT_COUNT = 150;
 
     @Test
-    @ExpectedFailure(issue = "blip_outlasts_log_retention", message = "requesting a full copy")
     void memberCatchesUpFromTheLogAfterAPauseBelowTheEvictionTimeout(@TempDir Path directory) throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         try (Closer closer = Closer.create()) {

@@ -1,0 +1,80 @@
+package io.blipdb.group.log;
+
+import java.util.List;
+
+/** Decides which of the oldest segments the log discards. The capacity is the log's size plus the free space. */
+final class RetentionPolicy {
+    /** Each new segment rewrites the manifest, which lists them all, so more would delay commits. */
+    private static final int MAX_BACKLOG_SEGMENT_COUNT = 4096;
+
+    private final long retentionBytes;
+    private long capacityBytes = Long.MAX_VALUE;
+    private long backlogSeqno = Long.MAX_VALUE;
+    private long memberSeqno = Long.MAX_VALUE;
+    private long unarchivedSeqno = Long.MAX_VALUE;
+
+    RetentionPolicy(long retentionBytes) {
+        this.retentionBytes = retentionBytes;
+    }
+
+    void setCapacityBytes(long sizeBytes) {
+        capacityBytes = sizeBytes;
+    }
+
+    void setBacklogSeqno(long seqno) {
+        backlogSeqno = seqno;
+    }
+
+    void setMemberSeqno(long seqno) {
+        memberSeqno = seqno;
+    }
+
+    void setUnarchivedSeqno(long seqno) {
+        unarchivedSeqno = seqno;
+    }
+
+    /** Returns the first seqno to keep of {@code segments}, whose entries from {@code requiredSeqno} on must stay. */
+    long findFirstSeqno(List<Segment> segments, long requiredSeqno) {
+        long budgetBytes = Math.max(
+                Math.min(getSpaceLimitBytes(), Math.max(retentionBytes, sumBacklogBytes(segments, backlogSeqno))),
+                // A blip ends within the eviction timeout, so it may take more than a lasting backlog.
+                Math.min(2 * getSpaceLimitBytes(), sumBacklogBytes(segments, memberSeqno)));
+        long excessBytes = sumBytes(segments) - budgetBytes;
+        int lastIndex = findSegmentIndex(segments, Math.min(requiredSeqno, unarchivedSeqno));
+        int index = 0;
+        while (excessBytes > 0 && index < lastIndex) {
+            excessBytes -= segments.get(index++).sizeBytes();
+        }
+        return segments.get(index).firstSeqno();
+    }
+
+    /** Omits the first and the last unarchived segment, which a current archive may also lack in part. */
+    boolean isArchiveBacklogFull(List<Segment> segments) {
+        int lastIndex = segments.size() - 1;
+        List<Segment> backlog =
+                segments.subList(Math.min(findSegmentIndex(segments, unarchivedSeqno) + 1, lastIndex), lastIndex);
+        return backlog.size() >= MAX_BACKLOG_SEGMENT_COUNT || sumBytes(backlog) > getSpaceLimitBytes();
+    }
+
+    static long sumBytes(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::sizeBytes).sum();
+    }
+
+    private long getSpaceLimitBytes() {
+        return capacityBytes / 4;
+    }
+
+    private static long sumBacklogBytes(List<Segment> segments, long seqno) {
+        int index = Math.max(findSegmentIndex(segments, seqno), segments.size() - MAX_BACKLOG_SEGMENT_COUNT);
+        return sumBytes(segments.subList(index, segments.size()));
+    }
+
+    /** Returns the index of the last segment that starts at or before {@code seqno}, or else 0. */
+    private static int findSegmentIndex(List<Segment> segments, long seqno) {
+        int index = segments.size() - 1;
+        while (index > 0 && segments.get(index).firstSeqno() > seqno) {
+            index--;
+        }
+        return index;
+    }
+}
