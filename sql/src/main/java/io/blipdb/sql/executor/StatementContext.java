@@ -47,6 +47,9 @@ public interface StatementContext extends EvaluationContext {
     /** Returns the account of the rows that this execution buffers. The session resets it after each execution. */
     MemoryAccount getMemoryAccount();
 
+    /** Returns whether to take {@code fallback} now although nothing requires it. Only tests force one. */
+    boolean isForced(Fallback fallback);
+
     /** Creates a file for rows that do not fit in memory. The session closes it at the end of the execution. */
     SpillFile createSpillFile();
 

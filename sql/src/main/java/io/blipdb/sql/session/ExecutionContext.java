@@ -17,6 +17,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.RowWork;
@@ -55,6 +56,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,7 @@ final class ExecutionContext implements CommandContext {
     private final Session session;
     private final SessionState state;
     private final ExecutionControl control;
+    private final Predicate<Fallback> forcedFallbacks;
     private final MemoryAccount memoryAccount = new MemoryAccount();
 
     private @Nullable Object[] parameters = NO_PARAMETERS;
@@ -91,6 +94,7 @@ final class ExecutionContext implements CommandContext {
         this.session = session;
         this.state = session.getState();
         this.control = control;
+        this.forcedFallbacks = session.getEngine().getForcedFallbacks();
     }
 
     /** Checks that the session may execute {@code plan}, and executes it. */
@@ -242,7 +246,15 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public void countWork(RowWork work) {
+        if (!control.canBlock() && isForced(Fallback.WORKER_THREAD)) {
+            control.requireWorkerThread();
+        }
         control.countWork(work);
+    }
+
+    @Override
+    public boolean isForced(Fallback fallback) {
+        return forcedFallbacks.test(fallback);
     }
 
     @Override

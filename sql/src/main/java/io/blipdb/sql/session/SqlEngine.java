@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -10,6 +11,7 @@ import io.blipdb.sql.changestream.BinaryLog;
 import io.blipdb.sql.changestream.LogWriter;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
@@ -31,6 +33,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,6 +65,7 @@ public final class SqlEngine implements AutoCloseable {
     private final LongAdder[] counters =
             Stream.generate(LongAdder::new).limit(StatusCounter.values().length).toArray(LongAdder[]::new);
     private final long startNanos = System.nanoTime();
+    private Predicate<Fallback> forcedFallbacks = _ -> false;
 
     /** {@code nodeStatus} supplies further status variables, and must not wait for the group. */
     public SqlEngine(
@@ -214,6 +218,16 @@ public final class SqlEngine implements AutoCloseable {
     void executeOnWorker(Runnable task) {
         getCounter(StatusCounter.WORKER_TASKS).increment();
         workers.execute(task);
+    }
+
+    /** Makes statements take each fallback for which the thread-safe {@code isForced} holds. Call it before the first session. */
+    @VisibleForTesting
+    public void forceFallbacks(Predicate<Fallback> isForced) {
+        forcedFallbacks = isForced;
+    }
+
+    Predicate<Fallback> getForcedFallbacks() {
+        return forcedFallbacks;
     }
 
     SpillFile createSpillFile() {

@@ -103,7 +103,7 @@ class MemoryAccountTest {
         // These operators use the context only for memory, spill files and for counting rows.
         StatementContext context = Reflection.newProxy(StatementContext.class, (_, method, _) -> {
             if (!method.getName().equals("createSpillFile")) {
-                return first;
+                return method.getName().equals("isForced") ? false : first;
             }
             spillFiles.add(new SpillDirectory(spillPath, () -> Long.MAX_VALUE).createFile());
             return spillFiles.getLast();

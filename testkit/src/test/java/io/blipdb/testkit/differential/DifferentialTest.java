@@ -14,10 +14,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,23 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Compares BlipDB with MySQL 8.4 on generated schemas, data and statements. The system properties
- * {@code differential.firstSeed} and {@code differential.seedCount} select the seeds, and
- * {@code differential.lengthPercent} shortens each of them.
- */
-class DifferentialTest {
-    private static final List<String> TABLES = List.of("t1", "t2", "t3");
+/** Compares BlipDB with MySQL 8.4 on generated schemas, data and statements. */
+class DifferentialTest extends SeededWorkloads {
 
     private static final int EXPRESSIONS_PER_QUERY = 16;
-    private static final int LENGTH_PERCENT = Integer.getInteger("differential.lengthPercent", 100);
 
     private static ReferenceServer mysql;
     private static LocalCluster cluster;
-
-    private ServerPair servers;
-    private String database;
-    private String temporaryTable = "none";
 
     @BeforeAll
     static void startServers(@TempDir Path mysqlDirectory, @TempDir Path clusterDirectory) throws IOException {
@@ -57,36 +45,10 @@ class DifferentialTest {
         }
     }
 
-    static LongStream listSeeds() {
-        long firstSeed = Long.getLong("differential.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("differential.seedCount", 2));
-    }
-
-    static List<String> listScripts() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src/test/resources/differential/scripts"))) {
-            return files.map(file -> file.getFileName().toString()).sorted().toList();
-        }
-    }
-
     @BeforeEach
     void openConnections() throws IOException, SQLException {
         servers = new ServerPair(
                 mysql.port(), cluster.getNodes().getFirst().getMember().ports().sql(), cluster.readRootPassword());
-    }
-
-    @AfterEach
-    void closeConnections() throws SQLException {
-        // Without this, a run of many seeds slows down as the catalog grows.
-        servers.compareStatement("DROP DATABASE " + database, Detail.TYPES);
-        servers.close();
-    }
-
-    @ParameterizedTest
-    @MethodSource("listScripts")
-    void scriptedStatementsHaveTheSameOutcomes(String fileName) throws IOException {
-        createDatabase("script_" + fileName.replace(".sql", "").replace('-', '_'));
-        Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement(sql, Detail.TYPE_FAMILIES));
-        assertNoDifference();
     }
 
     @ParameterizedTest
@@ -117,71 +79,6 @@ class DifferentialTest {
                 "SELECT <expression> FROM <table> a",
                 2500,
                 Detail.TYPES);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void queriesReturnTheSameRows(long seed) throws IOException {
-        compareReads(createTables("queries", seed, Protocol.TEXT), "<query>", 1500, Detail.TYPE_FAMILIES);
-    }
-
-    /**
-     * The tables are large and skewed enough for the planner to count ranges, skip entries and start with subqueries.
-     */
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void everyAccessPathReturnsTheSameRowsAndSeesUncommittedWrites(long seed) throws IOException {
-        Grammar grammar = new Grammar(seed, "access-paths.grammar");
-        createDatabase("access_paths_" + seed);
-        for (String table : List.of("t1", "t2")) {
-            servers.compareStatement(
-                    grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
-            servers.executeOnBlipDbOnly(grammar.expandTemplate(
-                    "ALTER TABLE " + table + " ADD <index>, ADD <index>, ADD <index>, ADD <index>, ADD <index>"));
-            servers.compareStatement(grammar.expandTemplate("INSERT INTO " + table + " <table_rows>"), Detail.TYPES);
-        }
-        for (String transactionStatement : List.of("COMMIT", "BEGIN")) {
-            for (String template : List.of(transactionStatement, "<write>", "<write>", "<write>", "<write>")) {
-                servers.compareStatement(grammar.expandTemplate(template), Detail.TYPES);
-            }
-            compareReads(grammar, "<query>", 150, Detail.TYPE_FAMILIES);
-        }
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void writesLeaveTheSameRows(long seed) throws IOException {
-        compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void preparedQueriesReturnTheSameRows(long seed) throws IOException {
-        compareReads(createTables("queries", seed, Protocol.BINARY), "<query>", 700, Detail.TYPE_FAMILIES);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void preparedWritesLeaveTheSameRows(long seed) throws IOException {
-        compareWrites(createTables("writes", seed, Protocol.BINARY), Detail.TYPES);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void writesToATemporaryTableLeaveTheSameRows(long seed) throws IOException {
-        temporaryTable = "t3";
-        compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void constraintsRejectAndCascadeTheSameWrites(long seed) throws IOException {
-        Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", "constraints.grammar");
-        createDatabase("constraints_" + seed);
-        for (String definition : List.of("t1 <first_definition>", "t2 <second_definition>", "t3 <third_definition>")) {
-            servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
-        }
-        compareWrites(grammar, Detail.ANY_ALTER_ALGORITHM);
     }
 
     @ParameterizedTest
@@ -305,67 +202,5 @@ class DifferentialTest {
         grammar.listExpansions("<setup>").forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
         assertThat(servers.getErrorRate()).isZero();
         return grammar;
-    }
-
-    private static int scaleCount(int count) {
-        return Math.ceilDiv(count * LENGTH_PERCENT, 100);
-    }
-
-    private void compareReads(Grammar grammar, String template, int statementCount, Detail detail) throws IOException {
-        for (int i = 0; i < scaleCount(statementCount); i++) {
-            servers.compareStatement(grammar.expandTemplate(template), detail);
-        }
-        assertNoDifference();
-        assertThat(servers.getErrorRate()).isLessThan(0.1);
-    }
-
-    private void compareWrites(Grammar grammar, Detail detail) throws IOException {
-        boolean haveSameRows = true;
-        for (int i = 0; i < scaleCount(300) && haveSameRows; i++) {
-            String write = grammar.expandTemplate("<write>");
-            // MySQL cannot open a temporary table twice in one statement.
-            if (write.indexOf(temporaryTable) == write.lastIndexOf(temporaryTable)) {
-                servers.compareStatement(write, detail);
-            }
-            haveSameRows =
-                    TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))
-                            && servers.compareStatement(grammar.expandTemplate("<probe>"), Detail.TYPES);
-        }
-        assertNoDifference();
-    }
-
-    private Grammar createTables(String topic, long seed, Protocol protocol) throws IOException {
-        Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", topic + ".grammar");
-        createDatabase(topic + "_" + protocol + "_" + temporaryTable + "_" + seed);
-        for (String table : TABLES) {
-            servers.compareStatement(
-                    grammar.expandTemplate((table.equals(temporaryTable) ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ")
-                            + table + " <table_definition>"),
-                    Detail.TYPES);
-            for (int id = 1; id <= 20; id++) {
-                if (id % 4 == 1) {
-                    // MySQL rounds and clamps lookup keys, so only its answers without indexes are a reference.
-                    servers.executeOnBlipDbOnly(grammar.expandTemplate("ALTER TABLE " + table + " ADD <index>"));
-                }
-                servers.compareStatement(
-                        grammar.expandTemplate("INSERT IGNORE INTO " + table + " VALUES (" + id + ", <row_values>)"),
-                        Detail.TYPES);
-            }
-            servers.compareStatement("SELECT * FROM " + table, Detail.TYPES);
-        }
-        assertNoDifference();
-        servers.setProtocol(protocol);
-        return grammar;
-    }
-
-    private void createDatabase(String name) {
-        database = name;
-        for (String sql : List.of("CREATE DATABASE " + name, "USE " + name, "SET time_zone = '+02:00'")) {
-            servers.compareStatement(sql, Detail.TYPES);
-        }
-    }
-
-    private void assertNoDifference() throws IOException {
-        servers.assertNoDifference(Path.of("target", "differential", database + ".sql"));
     }
 }

@@ -17,11 +17,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
-/** Runs each statement on MySQL and on BlipDB, and collects the differences. */
+/** Runs each statement on a reference server, usually MySQL, and on BlipDB, and collects the differences. */
 final class ServerPair implements AutoCloseable {
     private static final int INTERNAL_ERROR_CODE = 1105;
 
-    private final Connection mysql;
+    private final boolean isReferenceMySql;
+    private final Connection referenceServer;
     private final Connection blipdb;
     private final List<String> differences = new ArrayList<>();
     private final List<String> transcript = new ArrayList<>();
@@ -31,8 +32,19 @@ final class ServerPair implements AutoCloseable {
     private int errorCount;
 
     ServerPair(int mysqlPort, int blipdbPort, String blipdbPassword) throws SQLException {
-        mysql = openConnection(mysqlPort, "");
+        this(true, mysqlPort, blipdbPort, blipdbPassword);
+    }
+
+    private ServerPair(boolean isReferenceMySql, int referencePort, int blipdbPort, String blipdbPassword)
+            throws SQLException {
+        this.isReferenceMySql = isReferenceMySql;
+        referenceServer = openConnection(referencePort, "");
         blipdb = openConnection(blipdbPort, blipdbPassword);
+    }
+
+    /** Connects to two BlipDB servers without passwords. */
+    static ServerPair ofBlipDbServers(int referencePort, int testedPort) throws SQLException {
+        return new ServerPair(false, referencePort, testedPort, "");
     }
 
     void setProtocol(Protocol newProtocol) {
@@ -52,7 +64,7 @@ final class ServerPair implements AutoCloseable {
     /** Returns the first column of {@code query} on MySQL. */
     List<String> listReferenceValues(String query) throws SQLException {
         List<String> values = new ArrayList<>();
-        try (Statement statement = mysql.createStatement();
+        try (Statement statement = referenceServer.createStatement();
                 ResultSet result = statement.executeQuery(query)) {
             while (result.next()) {
                 values.add(result.getString(1));
@@ -65,7 +77,7 @@ final class ServerPair implements AutoCloseable {
     boolean compareStatement(String sql, Outcome.Detail detail) {
         List<String> errorMessages = Collections.synchronizedList(new ArrayList<>());
         CompletableFuture<Outcome> reference =
-                CompletableFuture.supplyAsync(() -> executeStatement(mysql, sql, detail, errorMessages));
+                CompletableFuture.supplyAsync(() -> executeStatement(referenceServer, sql, detail, errorMessages));
         Outcome actual = executeStatement(blipdb, sql, detail, errorMessages);
         return recordOutcomes(sql, reference.join(), actual, errorMessages);
     }
@@ -78,7 +90,7 @@ final class ServerPair implements AutoCloseable {
      */
     boolean compareSuccess(String sql, IntPredicate isLimitOfMySql, Set<Integer> toleratedErrorCodes) {
         List<String> errorMessages = new ArrayList<>();
-        Outcome expected = executeStatement(mysql, sql, Outcome.Detail.VALUES, errorMessages);
+        Outcome expected = executeStatement(referenceServer, sql, Outcome.Detail.VALUES, errorMessages);
         if (isLimitOfMySql.test(expected.errorCode())) {
             errorCount++;
             return true;
@@ -97,8 +109,8 @@ final class ServerPair implements AutoCloseable {
         statementCount++;
         errorCount += expected.errorCode() == 0 ? 0 : 1;
         if (!expected.equals(actual)) {
-            String difference = "# MySQL:  " + expected.describeAgainst(actual) + "\n# BlipDB: "
-                    + actual.describeAgainst(expected) + " " + String.join(" / ", errorMessages);
+            String difference = (isReferenceMySql ? "# MySQL:  " : "# Reference: ") + expected.describeAgainst(actual)
+                    + "\n# BlipDB: " + actual.describeAgainst(expected) + " " + String.join(" / ", errorMessages);
             transcript.add(difference);
             differences.add(sql + "\n" + difference);
         }
@@ -107,7 +119,7 @@ final class ServerPair implements AutoCloseable {
 
     /** Returns whether both servers return the same rows for {@code query}, without recording a difference. */
     boolean returnSameRows(String query) {
-        Outcome expected = executeStatement(mysql, query, Outcome.Detail.TYPES, new ArrayList<>());
+        Outcome expected = executeStatement(referenceServer, query, Outcome.Detail.TYPES, new ArrayList<>());
         return expected.errorCode() == 0
                 && expected.equals(executeStatement(blipdb, query, Outcome.Detail.TYPES, new ArrayList<>()));
     }
@@ -116,6 +128,9 @@ final class ServerPair implements AutoCloseable {
         transcript.add(sql + "; # BlipDB only");
         List<String> errorMessages = new ArrayList<>();
         executeStatement(blipdb, sql, Outcome.Detail.TYPES, errorMessages);
+        if (!isReferenceMySql) {
+            executeStatement(referenceServer, sql, Outcome.Detail.TYPES, errorMessages);
+        }
         assertThat(errorMessages).as(sql).isEmpty();
     }
 
@@ -130,7 +145,7 @@ final class ServerPair implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        try (mysql) {
+        try (referenceServer) {
             blipdb.close();
         }
     }

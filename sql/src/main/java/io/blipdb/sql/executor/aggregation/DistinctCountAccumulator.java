@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.aggregation;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.KeyedRows;
@@ -48,7 +49,8 @@ public final class DistinctCountAccumulator implements Accumulator {
         long sizeBytes = seenKeys.add(rowKey) ? MemoryReservation.estimateHashEntryBytes(rowKey) : 0;
         retainedBytes += sizeBytes;
         if (context instanceof StatementContext statement
-                && statement.getMemoryAccount().shouldSpill(retainedBytes)) {
+                && (statement.getMemoryAccount().shouldSpill(retainedBytes)
+                        || statement.isForced(Fallback.DISTINCT_COUNT_SPILL))) {
             overflow = new KeyedRows(0, statement);
         }
         return sizeBytes;

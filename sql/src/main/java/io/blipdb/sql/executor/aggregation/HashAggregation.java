@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.aggregation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.RowWork;
@@ -48,13 +49,13 @@ public record HashAggregation(RowSource input, HashKey key, GroupLayout layout) 
         input.produceRows(frame, context, () -> {
             Object rowKey = key.computeGroupKey(frame, context);
             GroupState group = groups.get(rowKey);
-            if (group != null && group.hasGrown() && memory.shouldSpill()) {
+            if (group != null && group.hasGrown() && memory.shouldSpill(Fallback.GROUP_SUSPENSION)) {
                 overflow.addRow(rowKey, saveRow(frame, (long) suspendedGroups.size()));
                 suspendedGroups.add(groups.remove(rowKey));
                 return true;
             }
             if (group == null) {
-                if (!overflow.isEmpty() || memory.shouldSpill()) {
+                if (!overflow.isEmpty() || memory.shouldSpill(Fallback.GROUP_SPILL)) {
                     overflow.addRow(rowKey, saveRow(frame, null));
                     return true;
                 }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.operator;
 
 import com.google.common.math.LongMath;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
@@ -29,9 +30,10 @@ public record AdaptiveChoice(
         if (runCount >= switchCount) {
             return amortized.produceRows(frame, context, consumer);
         }
-        boolean switchesEarly = runCount >= FIRST_TESTED_RUN_COUNT
-                && LongMath.isPowerOfTwo(runCount)
-                && setUpCost.isLessThan(runCount, frame, context);
+        boolean switchesEarly = context.isForced(Fallback.HASH_TABLE_SWITCH)
+                || (runCount >= FIRST_TESTED_RUN_COUNT
+                        && LongMath.isPowerOfTwo(runCount)
+                        && setUpCost.isLessThan(runCount, frame, context));
         frame[counterSlot] = switchesEarly ? switchCount : runCount + 1;
         return initial.produceRows(frame, context, consumer);
     }

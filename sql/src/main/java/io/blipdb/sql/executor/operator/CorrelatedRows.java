@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -64,7 +65,7 @@ public record CorrelatedRows(RowSource input, FrameSlots slots, int stateSlot) i
         }
 
         void addRow(@Nullable Object[] row, StatementContext context) {
-            if (file == null && memory.shouldSpill()) {
+            if (file == null && memory.shouldSpill(Fallback.CORRELATED_ROWS_SPILL)) {
                 file = context.createSpillFile();
             }
             if (file == null) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -28,7 +29,7 @@ public record Distinct(RowSource input, HashKey key, FrameSlots slots) implement
         try (MemoryReservation memory = new MemoryReservation(context)) {
             return input.produceRows(frame, context, () -> {
                 Object rowKey = key.computeGroupKey(frame, context);
-                if (overflowCount[0] == 0 && !memory.shouldSpill()) {
+                if (overflowCount[0] == 0 && !memory.shouldSpill(Fallback.DISTINCT_SPILL)) {
                     if (seenKeys.add(rowKey)) {
                         memory.reserveHashEntry(rowKey);
                         return consumer.acceptRow();

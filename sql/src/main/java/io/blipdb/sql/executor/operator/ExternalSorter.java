@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.operator;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowWork;
@@ -43,7 +44,7 @@ public final class ExternalSorter implements AutoCloseable {
     public void addRow(@Nullable Object[] row) {
         memory.reserveRow(row);
         rows.add(row);
-        if (memory.shouldSpill()) {
+        if (memory.shouldSpill(Fallback.SORT_SPILL)) {
             writeRun();
         }
     }

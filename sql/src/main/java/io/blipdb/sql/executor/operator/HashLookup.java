@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -113,14 +114,16 @@ public record HashLookup(
                 memory.reserveRow(row);
                 memory.reserveHashEntry(key);
                 builder.addRow(key, row);
-                if (fallback == null && memory.shouldSpill()) {
+                if (fallback == null && memory.shouldSpill(Fallback.HASH_TABLE_SPILL)) {
                     builder.moveRows(overflow);
                     memory.releaseAll();
                 }
             } else if (key != null) {
                 overflow.addRow(key, slots.saveValues(frame));
             }
-            return fallback == null || context.getMemoryAccount().hasSpareCapacity();
+            return fallback == null
+                    || (context.getMemoryAccount().hasSpareCapacity()
+                            && !context.isForced(Fallback.HASH_TABLE_ABANDONMENT));
         });
         if (!isComplete) {
             memory.releaseAll();

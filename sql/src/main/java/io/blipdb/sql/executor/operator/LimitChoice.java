@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
@@ -10,7 +11,8 @@ public record LimitChoice(RowLimit limit, long maximumRowCount, RowSource ifSmal
         implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        return (limit.evaluateEnd(frame, context) <= maximumRowCount ? ifSmall : ifLarge)
+        boolean isSmall = limit.evaluateEnd(frame, context) <= maximumRowCount;
+        return (isSmall != context.isForced(Fallback.LIMIT_ALTERNATIVE) ? ifSmall : ifLarge)
                 .produceRows(frame, context, consumer);
     }
 }

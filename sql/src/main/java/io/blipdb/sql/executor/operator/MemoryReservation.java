@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.type.Values;
@@ -10,10 +11,12 @@ public final class MemoryReservation implements AutoCloseable {
     private static final long ROW_OVERHEAD_BYTES = 32;
     private static final long HASH_ENTRY_BYTES = 64;
 
+    private final StatementContext context;
     private final MemoryAccount account;
     private long reservedBytes;
 
     public MemoryReservation(StatementContext context) {
+        this.context = context;
         this.account = context.getMemoryAccount();
     }
 
@@ -37,9 +40,9 @@ public final class MemoryReservation implements AutoCloseable {
         account.reserve(sizeBytes);
     }
 
-    /** Returns whether the operator should move rows to disk instead of reserving more. */
-    public boolean shouldSpill() {
-        return account.shouldSpill(reservedBytes);
+    /** Returns whether the operator should move rows to disk, by {@code spill}, instead of reserving more. */
+    public boolean shouldSpill(Fallback spill) {
+        return account.shouldSpill(reservedBytes) || context.isForced(spill);
     }
 
     public void releaseAll() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -54,8 +55,9 @@ public final class Sort implements RowSource {
             if (lastNeededRow == null || order.compare(row, lastNeededRow) < 0) {
                 slots.copyValues(frame, row);
                 sorter.addRow(row);
-                if (sorter.getBufferedRowCount() - neededRowCount
-                        >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)) {
+                long surplusRowCount = sorter.getBufferedRowCount() - neededRowCount;
+                if (surplusRowCount >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)
+                        || (surplusRowCount > 0 && context.isForced(Fallback.SORT_TRUNCATION))) {
                     lastNeededRow = sorter.retainFirstRows((int) neededRowCount);
                 }
             }

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Cursor;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.type.codec.KeyPart;
@@ -102,7 +103,7 @@ final class IndexCursor implements Cursor {
                     return true;
                 }
                 skipRange(excluded);
-            } else if (remainingStepCount-- == 0) {
+            } else if (remainingStepCount-- == 0 || context.isForced(Fallback.INDEX_SEEK)) {
                 seekPast(gap);
             }
         }

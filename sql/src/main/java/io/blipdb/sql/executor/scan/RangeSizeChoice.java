@@ -5,6 +5,7 @@ import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
@@ -60,6 +61,11 @@ public record RangeSizeChoice(List<Alternative> alternatives) implements RowSour
     }
 
     private RowSource chooseSource(@Nullable Object[] frame, StatementContext context) {
+        for (Alternative alternative : alternatives) {
+            if (context.isForced(Fallback.RANGE_ALTERNATIVE)) {
+                return alternative.source;
+            }
+        }
         List<Counter> counters = new ArrayList<>(Lists.transform(alternatives, Counter::new));
         try {
             while (true) {

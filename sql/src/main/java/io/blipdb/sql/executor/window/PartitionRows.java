@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.window;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.spill.SpillFile;
@@ -44,7 +45,7 @@ final class PartitionRows implements AutoCloseable {
         memory.reserveRow(row);
         bufferedRows.add(row);
         rowCount++;
-        if (memory.shouldSpill()) {
+        if (memory.shouldSpill(Fallback.WINDOW_PARTITION_SPILL)) {
             file = context.createSpillFile();
             for (int index = 0; index < rowCount; index++) {
                 appendToFile(file, index, bufferedRows.get(index));

@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
@@ -112,7 +113,9 @@ public record DeleteStatement(
                 if (key != null && (matchedRows == null || matchedRows.addRow(target.source(), key))) {
                     byte[] value = target.source().getStoredValue(frame);
                     valueBytes[0] += value == null ? 0 : value.length;
-                    StoredRow row = value == null || valueBytes[0] > MAX_BUFFERED_VALUE_BYTES
+                    StoredRow row = value == null
+                                    || valueBytes[0] > MAX_BUFFERED_VALUE_BYTES
+                                    || context.isForced(Fallback.ROW_REREAD)
                             ? null
                             : target.source().bufferRow(frame, context);
                     context.getMemoryAccount().reserve(BUFFERED_KEY_BYTES + key.length);

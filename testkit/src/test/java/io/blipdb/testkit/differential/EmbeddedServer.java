@@ -1,0 +1,55 @@
+package io.blipdb.testkit.differential;
+
+import com.google.common.io.Closer;
+import io.blipdb.mysql.MySqlServer;
+import io.blipdb.mysql.MySqlServerOptions;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.node.StandaloneReplica;
+import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.SqlEngineOptions;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.memory.MemoryStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A single in-memory node in the test's process, on a free loopback port and with an empty root password. */
+final class EmbeddedServer implements AutoCloseable {
+    private final Closer closer = Closer.create();
+    private final int port;
+
+    /** With a {@code schedule}, the statements take the fallbacks that it forces. */
+    EmbeddedServer(Path spillDirectory, @Nullable FallbackSchedule schedule) throws IOException {
+        InterruptingLayers layers = schedule == null ? null : new InterruptingLayers(schedule);
+        Store store = layers == null ? new MemoryStore() : layers.decorateStore(new MemoryStore());
+        StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
+        closer.register(replica::close);
+        TransactionManager manager = replica.getTransactionManager();
+        SqlEngine engine = new SqlEngine(
+                layers == null ? manager : layers.decorateManager(manager),
+                new SqlEngineOptions("embedded", "", 2, Duration.ofDays(1), spillDirectory),
+                Map::of);
+        closer.register(engine::close);
+        if (schedule != null) {
+            engine.forceFallbacks(schedule::isForced);
+        }
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        MySqlServer server = MySqlServer.start(engine, new MySqlServerOptions(address, 1, 16, null, false, null));
+        closer.register(server::close);
+        port = server.getPort();
+    }
+
+    int getPort() {
+        return port;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}
