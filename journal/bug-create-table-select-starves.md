@@ -26,9 +26,10 @@ An independent test of this fix found more bugs on a real cluster.
   With a lock that was held for 1 s of every 1.2 s, a query of 2 s had not finished after 14 s. That repetition now locks the sequence too,
   and the statement took 4.8 s. The cost: DDL and new table locks wait for the repetition.
 
-## Still open
+## The last repetition
 
-`locked_table_repeats_replacement_query`: in the last case the query still runs twice. Waiting instead would hold row locks that the lock's holder may need.
+In the last case the query still ran twice. Waiting at the publication would hold row locks that the lock's holder may need. So the lock waits instead, as in MySQL:
+the statement takes the `TableLockTurn` of its table, and a shared turn of all tables, for which `FLUSH TABLES WITH READ LOCK` now queues. Neither blocks a writer or other DDL.
 
 ## Tests
 

@@ -57,6 +57,10 @@ final class CreateTableAsSelect {
             return;
         }
         TableStatements.authorizeReplacement(name, statement.ifExists(), context);
+        context.session().runBeforeNewTableLocks(name, () -> createAndFill(name, context));
+    }
+
+    private void createAndFill(QualifiedName name, DefinitionContext context) {
         AtomicInteger attemptCount = new AtomicInteger();
         Optional<Long> rowCount = context.retryAfterPendingChanges(
                 () -> prepareTable(name, context).map(table -> fillAfterTableLocks(table, attemptCount, context)));

@@ -107,6 +107,9 @@ public interface StatementContext extends EvaluationContext {
      */
     boolean admitDefinition(Transaction editTransaction, Catalog catalog, Set<QualifiedName> changedTables);
 
+    /** Runs {@code creation} while new locks of LOCK TABLES on {@code table}, and new global read locks, wait. */
+    void runBeforeNewTableLocks(QualifiedName table, Runnable creation);
+
     /** Runs {@code action}, which completes the pending change of {@code table}, under a lock like that of LOCK TABLES. */
     void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action);
 

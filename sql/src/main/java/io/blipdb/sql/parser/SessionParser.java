@@ -90,9 +90,10 @@ final class SessionParser {
     private static TableLock parseTableLock(TokenCursor tokens) {
         TableName table = NameParser.parseTableName(tokens);
         String alias = NameParser.parseTableAlias(tokens);
-        boolean local = tokens.acceptSequence("READ", "LOCAL");
-        boolean write = !local && tokens.expectAny("READ", "WRITE").equals("WRITE");
-        return new TableLock(table, alias, write, local);
+        boolean write = tokens.expectAny("READ", "WRITE").equals("WRITE");
+        boolean hasDumpComment = tokens.getSkippedText().strip().equals("/*!32311");
+        boolean isLocal = !write && tokens.accept("LOCAL");
+        return new TableLock(table, alias, write, isLocal && hasDumpComment);
     }
 
     private static FlushTarget parseFlushTarget(TokenCursor tokens) {

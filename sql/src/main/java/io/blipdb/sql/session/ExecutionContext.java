@@ -580,6 +580,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public void runBeforeNewTableLocks(QualifiedName table, Runnable creation) {
+        getTableLocks().runBeforeNewLocks(table, getTableLockTimeout(), this::sleepInterruptibly, creation);
+    }
+
+    @Override
     public void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action) {
         boolean hasSharedLocks = getTransactionManager().hasReachedVersion3();
         getTableLocks()

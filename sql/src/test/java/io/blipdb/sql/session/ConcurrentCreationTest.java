@@ -34,12 +34,7 @@ class ConcurrentCreationTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {
-                CHILD + '|' + OTHER_CHILD,
-                CHILD + '|' + TABLE_LOCK,
-                REPLACEMENT + '|' + TABLE_LOCK,
-                REPLACEMENT + "|TRUNCATE parent"
-            })
+            value = {CHILD + '|' + OTHER_CHILD, CHILD + '|' + TABLE_LOCK, REPLACEMENT + "|TRUNCATE parent"})
     void changeThatKeepsTheRowsValidDoesNotRepeatTheQuery(String definition, String change) {
         assertThat(createDuringChange(definition, change)).isZero();
         assertThat(creator.queryRow("SELECT RELEASE_ALL_LOCKS()"))

@@ -46,6 +46,7 @@ class TableLockTest {
                 "RENAME TABLE counter TO renamed",
                 "DROP DATABASE test",
                 "LOCK TABLES counter READ LOCAL",
+                "LOCK TABLES counter READ /*!32311 LOCAL */",
                 "LOCK TABLES counter READ",
                 "LOCK TABLES counter WRITE"
             })

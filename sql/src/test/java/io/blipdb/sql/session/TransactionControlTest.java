@@ -78,7 +78,10 @@ class TransactionControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"START TRANSACTION WITH CONSISTENT SNAPSHOT, COMMIT", "LOCK TABLES seat READ LOCAL, UNLOCK TABLES"})
+    @CsvSource({
+        "START TRANSACTION WITH CONSISTENT SNAPSHOT, COMMIT",
+        "LOCK TABLES seat READ /*!32311 LOCAL */, UNLOCK TABLES"
+    })
     void statementPinsASnapshot(String start, String end) {
         first.execute(start);
         second.execute("DELETE FROM seat");

@@ -83,10 +83,11 @@ class DefinitionLockComparisonTest {
     @ValueSource(
             strings = {
                 "LOCK TABLES draft READ LOCAL; TRUNCATE draft",
-                "LOCK TABLES draft READ LOCAL; DROP TABLE seat",
-                "LOCK TABLES draft READ LOCAL; UNLOCK TABLES; DROP TABLE seat",
-                "LOCK TABLES draft READ LOCAL; BEGIN; DROP TABLE seat",
-                "LOCK TABLES draft READ LOCAL; LOCK TABLES seat WRITE; DROP TABLE seat",
+                "LOCK TABLES draft READ /*!32311 LOCAL */; TRUNCATE draft",
+                "LOCK TABLES draft READ /*!32311 LOCAL */; DROP TABLE seat",
+                "LOCK TABLES draft READ /*!32311 LOCAL */; UNLOCK TABLES; DROP TABLE seat",
+                "LOCK TABLES draft READ /*!32311 LOCAL */; BEGIN; DROP TABLE seat",
+                "LOCK TABLES draft READ /*!32311 LOCAL */; LOCK TABLES seat WRITE; DROP TABLE seat",
                 "LOCK TABLES report WRITE; DROP TABLE seat",
                 "LOCK TABLES report WRITE; SELECT * FROM seat",
                 "LOCK TABLES report WRITE; INSERT INTO report VALUES (1)",

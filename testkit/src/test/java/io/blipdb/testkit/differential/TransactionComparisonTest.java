@@ -123,8 +123,9 @@ class TransactionComparisonTest {
                 "CREATE TEMPORARY TABLE sale (id INT); UNLOCK TABLES"
             })
     void snapshotOfReadLocalDoesNotChangeTheAccessMode(String script) throws Exception {
-        servers.assertSameResult("CREATE TABLE seat (id INT); SET autocommit = 0; LOCK TABLES seat READ LOCAL; "
-                + script + "; INSERT INTO seat VALUES (1)");
+        servers.assertSameResult(
+                "CREATE TABLE seat (id INT); SET autocommit = 0; LOCK TABLES seat READ /*!32311 LOCAL */; " + script
+                        + "; INSERT INTO seat VALUES (1)");
     }
 
     @ParameterizedTest

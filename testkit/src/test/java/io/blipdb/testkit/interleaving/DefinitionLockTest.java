@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** DDL beside locks. The expected results are those of MySQL 8.4. */
@@ -141,6 +142,18 @@ class DefinitionLockTest {
         cluster.executeStatement(holder, "COMMIT");
 
         assertThat(cluster.awaitResult(drop).errorNumber()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READ LOCAL, 1205", "READ /* dump */ LOCAL, 1205", "READ /*!32311 LOCAL */, 0"})
+    void readLocalBlocksWritersUnlessADumpProgramSendsIt(String lockType, int expectedError) {
+        cluster.executeStatement(holder, "LOCK TABLES shop.seat " + lockType);
+        cluster.executeStatement(other, "SET lock_wait_timeout = 1");
+
+        Response write = cluster.awaitResult(other.submitStatement("UPDATE shop.seat SET price = 1"));
+
+        assertThat(write.errorNumber()).isEqualTo(expectedError);
+        assertThat(queryValues(holder, "SELECT price FROM shop.seat")).containsExactly("100");
     }
 
     @Test

@@ -3,12 +3,14 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** CREATE TABLE ... SELECT beside table locks. */
 @Timeout(600)
@@ -31,40 +33,55 @@ class TableCreationLockTest {
                 INSERT INTO shop.event VALUES (1)""");
     }
 
-    @Test
-    @ExpectedFailure(issue = "locked_table_repeats_replacement_query", message = "the GET_LOCK calls.*but was: \"4\"")
-    void replacementOfALockedTableExecutesItsQueryOnce() {
-        CompletableFuture<Response> creation = startPausedCreation("CREATE OR REPLACE TABLE shop.report", "");
+    @ParameterizedTest
+    @CsvSource({
+        "CREATE OR REPLACE TABLE shop.report, LOCK TABLES shop.report READ",
+        "CREATE OR REPLACE TABLE shop.report, LOCK TABLES shop.report WRITE",
+        "CREATE TABLE shop.copy, FLUSH TABLES WITH READ LOCK"
+    })
+    void laterTableLockWaitsForTheOnlyExecutionOfTheQuery(String definition, String lockSql) {
+        CompletableFuture<Response> creation = startPausedCreation(definition);
+        CompletableFuture<Response> locking = cluster.openConnection(2).submitStatement(lockSql);
+        checkState(cluster.waitUntil(() -> locking.isDone()
+                || !queryValue(observer, "SELECT COUNT(*) FROM performance_schema.data_lock_waits")
+                        .equals("0")));
+        assertThat(locking).as("the table lock during the query").isNotDone();
 
-        cluster.executeScript(locker, "LOCK TABLES shop.report READ; DO RELEASE_LOCK('resume')");
-        cluster.waitUntil(creation::isDone);
-        cluster.executeStatement(locker, "UNLOCK TABLES");
+        cluster.executeScript(locker, "CREATE TABLE shop.unrelated (id INT); DO RELEASE_LOCK('resume')");
 
         assertThat(cluster.awaitResult(creation).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(locking).errorNumber()).isZero();
         assertThat(queryValue(creator, "SELECT RELEASE_ALL_LOCKS()"))
                 .as("the GET_LOCK calls of the query")
                 .isEqualTo("2");
     }
 
     @Test
-    void repeatedReplacementExcludesANewTableLock() {
-        CompletableFuture<Response> creation = startPausedCreation(
-                "CREATE OR REPLACE TABLE shop.report", " + RELEASE_LOCK('resume') + RELEASE_LOCK('started')");
-        cluster.executeScript(locker, "LOCK TABLES shop.report READ; DO RELEASE_LOCK('resume')");
-        checkState(cluster.waitUntil(() -> !isQueryRunning()));
-        cluster.waitUntil(creation::isDone);
-        cluster.executeScript(locker, "DO GET_LOCK('resume', 3600); UNLOCK TABLES; SET lock_wait_timeout = 1");
-        checkState(cluster.waitUntil(this::isQueryRunning));
+    void tableLockTimesOutDuringAReplacement() {
+        CompletableFuture<Response> creation = startPausedCreation("CREATE OR REPLACE TABLE shop.report");
+        cluster.executeStatement(locker, "SET lock_wait_timeout = 1");
 
         var locking = locker.submitStatement("LOCK TABLES shop.report READ");
+
         assertThat(cluster.awaitResult(locking).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
         cluster.executeStatement(locker, "DO RELEASE_LOCK('resume')");
         assertThat(cluster.awaitResult(creation).errorNumber()).isZero();
     }
 
     @Test
+    void holderReplacesItsTableWhileAnotherLockWaits() {
+        cluster.executeStatement(creator, "LOCK TABLES shop.report WRITE, shop.event READ");
+        CompletableFuture<Response> locking = locker.submitStatement("LOCK TABLES shop.report READ");
+        cluster.runUntil(locking::isDone, Duration.ofMillis(100));
+
+        cluster.executeScript(creator, "CREATE OR REPLACE TABLE shop.report SELECT id FROM shop.event; UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(locking).errorNumber()).isZero();
+    }
+
+    @Test
     void creationThatWaitsForATableLockAdmitsOtherDdl() {
-        CompletableFuture<Response> creation = startPausedCreation("CREATE TABLE shop.copy", "");
+        CompletableFuture<Response> creation = startPausedCreation("CREATE TABLE shop.copy");
 
         cluster.executeScript(locker, "LOCK TABLES shop.event WRITE; DO RELEASE_LOCK('resume')");
         cluster.waitUntil(creation::isDone);
@@ -95,10 +112,10 @@ class TableCreationLockTest {
     }
 
     /** Returns once the query has started, and before it locks a row. Each execution of it acquires two named locks. */
-    private CompletableFuture<Response> startPausedCreation(String definition, String expressionSuffix) {
+    private CompletableFuture<Response> startPausedCreation(String definition) {
         cluster.executeStatement(locker, "DO GET_LOCK('resume', 0)");
         CompletableFuture<Response> creation = creator.submitStatement(definition
-                + " SELECT GET_LOCK('started', 0) + GET_LOCK('resume', 3600)" + expressionSuffix + " AS id"
+                + " SELECT GET_LOCK('started', 0) + GET_LOCK('resume', 3600) AS id"
                 + " UNION ALL (SELECT id FROM shop.event FOR SHARE)");
         checkState(cluster.waitUntil(this::isQueryRunning));
         return creation;

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 /** Open bugs of locks and schema changes between sessions on different nodes. */
 @Timeout(300)
 class TransactionKnownIssuesTest {
-    private static final int LOCK_WAIT_TIMEOUT = 1205;
     private static final int BOOKING_COUNT = 20_000;
 
     @AutoClose
@@ -33,16 +32,6 @@ class TransactionKnownIssuesTest {
         for (SimulatedConnection connection : List.of(first, second, third)) {
             cluster.executeScript(connection, "USE shop; SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1");
         }
-    }
-
-    @Test
-    @ExpectedFailure(issue = "read_local_blocks_no_writer", message = "the write.*but was: 0")
-    void readLocalLockBlocksWriters() {
-        cluster.executeScript(first, "LOCK TABLES seat READ LOCAL");
-
-        assertThat(tryStatement(second, "UPDATE seat SET buyer = 2").errorNumber())
-                .as("the write")
-                .isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
     /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */

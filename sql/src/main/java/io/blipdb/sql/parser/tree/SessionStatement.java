@@ -39,8 +39,8 @@ public sealed interface SessionStatement extends Statement {
 
     record Kill(ExpressionNode connectionId, boolean queryOnly) implements SessionStatement {}
 
-    /** {@code local} is set for READ LOCAL. */
-    record TableLock(TableName table, @Nullable String alias, boolean write, boolean local) {}
+    /** {@code isDumpRead} is set for READ LOCAL as the dump programs spell it, with LOCAL in a comment of version 32311. */
+    record TableLock(TableName table, @Nullable String alias, boolean write, boolean isDumpRead) {}
 
     record LockTables(List<TableLock> locks) implements SessionStatement {}
 

@@ -42,13 +42,10 @@ final class TableLockCommands {
 
     private TableLockCommands() {}
 
-    /**
-     * The dump programs ask for READ LOCAL, the form that permits concurrent inserts. It gets a snapshot instead of locks,
-     * so that a dump stops no writes.
-     */
+    /** The dump programs get a snapshot instead of locks, so that a dump stops no writes. Any other READ LOCAL is READ. */
     static SessionCommand planLock(List<TableLock> locks, PlanningContext planning) {
         checkDistinctAliases(locks, planning);
-        if (locks.stream().allMatch(lock -> !lock.write() && lock.local())) {
+        if (locks.stream().allMatch(TableLock::isDumpRead)) {
             List<TableUse> reads = locks.stream()
                     .map(lock -> new TableUse(resolveTable(lock.table(), planning), false))
                     .toList();

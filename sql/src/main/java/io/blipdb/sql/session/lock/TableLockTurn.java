@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Orders the waiters of LOCK TABLES. Each queues for a row lock that stands for its table, and holds that until it has the
- * table lock, so later READ locks cannot starve a WRITE lock. Losing the row lock only loses the order.
+ * Orders the statements that lock or create a table. Each queues for a row lock that stands for its table, and holds that until
+ * it ends, so later READ locks cannot starve a WRITE lock. Losing the row lock only loses the order.
  */
 final class TableLockTurn implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);

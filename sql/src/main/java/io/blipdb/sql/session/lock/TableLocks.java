@@ -98,7 +98,7 @@ public final class TableLocks {
         }
     }
 
-    /** Records the tables of a READ LOCAL, which takes no lock, for {@link #checkDefinitionUse}. */
+    /** Records the tables of a dump's READ LOCAL, which takes no lock, for {@link #checkDefinitionUse}. */
     public void recordSnapshotReads(List<TableUse> reads) {
         lockedUses = Set.copyOf(reads);
     }
@@ -168,19 +168,41 @@ public final class TableLocks {
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */
     public boolean acquireGlobalReadLock(Duration timeout, Consumer<Duration> sleeper) {
         List<String> rowNames = List.of(getRowName(new TableUse(ALL_TABLES, false)));
-        return globalRow.hasLocks()
-                || globalRow.acquireLocks(
-                        rowNames,
-                        () -> service.tryAcquireLocks(
-                                rowNames,
-                                globalRow,
-                                rowWriter -> commitLocksAfterRowLocks(TableLocks::listReads, rowWriter)),
-                        () -> {
-                            Catalog catalog = catalogs.cache().getLocalCatalog();
-                            return areAvailable(listReads(catalog), catalog);
-                        },
-                        timeout,
-                        sleeper);
+        if (globalRow.hasLocks()) {
+            return true;
+        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try (var turn = new TableLockTurn(catalogs.manager())) {
+            return turn.awaitTurn(List.of(new TableUse(ALL_TABLES, true)), timeout, sleeper)
+                    && globalRow.acquireLocks(
+                            rowNames,
+                            () -> service.tryAcquireLocks(
+                                    rowNames,
+                                    globalRow,
+                                    rowWriter -> commitLocksAfterRowLocks(TableLocks::listReads, rowWriter)),
+                            () -> {
+                                Catalog catalog = catalogs.cache().getLocalCatalog();
+                                return areAvailable(listReads(catalog), catalog);
+                            },
+                            Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO),
+                            sleeper);
+        }
+    }
+
+    /**
+     * Runs {@code creation} while new locks on {@code table} and new global read locks wait, which would make it repeat its
+     * query. Throws error 1205 if earlier waiters outlast {@code timeout}.
+     */
+    public void runBeforeNewLocks(
+            QualifiedName table, Duration timeout, Consumer<Duration> sleeper, Runnable creation) {
+        List<TableUse> uses = List.of(new TableUse(ALL_TABLES, false), new TableUse(table, true));
+        try (var turn = new TableLockTurn(catalogs.manager())) {
+            // The waiters in the queue may be waiting for this session's locks.
+            if (!hasLocks() && !hasGlobalReadLock() && !turn.awaitTurn(uses, timeout, sleeper)) {
+                throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            }
+            creation.run();
+        }
     }
 
     public boolean hasGlobalReadLock() {
