@@ -23,6 +23,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- scripts/test lints into another directory while the tests run. -->
+    <blipdb.buildDirectory>target</blipdb.buildDirectory>
     <!-- Records carry byte[] keys without copying, and Netty returns a future from every write. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
@@ -217,6 +219,7 @@
   </dependencies>
 
   <build>
+    <directory>${blipdb.buildDirectory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -266,6 +269,21 @@
   </build>
 
   <profiles>
+    <!-- With -Dblipdb.testedModule=NAME, skips the tests of every other module. scripts/test sets it. -->
+    <profile>
+      <id>untested-module</id>
+      <activation>
+        <property>
+          <name>blipdb.testedModule</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/main/java/io/blipdb/${blipdb.testedModule}</missing>
+        </file>
+      </activation>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on main sources. scripts/test activates it. -->
     <profile>
       <id>lint</id>

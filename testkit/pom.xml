@@ -9,8 +9,8 @@
   <artifactId>blipdb-testkit</artifactId>
   <description>Simulator, fault injection, history checker and system tests.</description>
   <properties>
-    <!-- System tests mostly wait for processes and timeouts: one JVM for every five cores, and at least one. -->
-    <forkCount>0.2C</forkCount>
+    <!-- System tests mostly wait for processes and timeouts: one JVM for every three cores, and at least one. -->
+    <forkCount>0.32C</forkCount>
     <debezium.version>3.7.1.Final</debezium.version>
   </properties>
   <dependencyManagement>
