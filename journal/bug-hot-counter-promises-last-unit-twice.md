@@ -1,4 +1,4 @@
-# A hot counter promised its last unit twice (narrowed)
+# A hot counter promised its last unit twice
 
 **Found by** the fix of [later increments](bug-later-increment-does-not-exclude.md), which left it open.
 
@@ -18,3 +18,5 @@ sales that go on to read their counter would deadlock on its upgrade.
 in order to falsify a guard. They now do that with a delta that does not wait, and keep their assertions.
 
 **Cost.** A round through the log for each such delta, and work in proportion to the counter's open sales. The last buyers wait for a holder in a blip. Speed was not measured.
+
+**Closed** in 0.4.0. Every delta in a transaction holds an explicit increment lock and a reservation, and certification rejects a delta that has missed one. See [the design](counter-reservations.md).

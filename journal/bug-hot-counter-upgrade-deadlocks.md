@@ -1,4 +1,4 @@
-# Sales that go on to lock their hot counter deadlock (open)
+# Sales that go on to lock their hot counter deadlock
 
 **Found by** an independent test of [reservations](bug-hot-counter-promises-last-unit-twice.md). It also occurred without them.
 
@@ -9,3 +9,6 @@
 **Open.** No fix was tried. One of about 5,000 routed sales under faults got 1213 for a lock cycle without any later statement; that was not traced.
 
 **Test.** An expected failure in `HotCounterTest`.
+
+**Closed** in 0.4.0. An upgrade [passes](counter-reservations.md) the increment lock of a holder that waits. A twice restarted sale also took a shared lock before its increment lock, which
+can explain the untraced cycle; it no longer does.

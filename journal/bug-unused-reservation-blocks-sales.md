@@ -1,4 +1,4 @@
-# The reservation of a sale that was not made blocks other sales (narrowed)
+# The reservation of a sale that was not made blocks other sales
 
 **Found by** an independent test of [reservations](bug-hot-counter-promises-last-unit-twice.md), which caused it.
 
@@ -16,3 +16,5 @@ they reduced the 1213 errors from 875 beside 4,598 sales to none beside 2,846.
 **Cost.** One more lock command for such a statement, which does not wait for it.
 
 **Test.** `lockWaitTimeoutReleasesTheReservation`, `secondSaleOfAHolderPassesItsWaiter` and `saleThatMatchesNoRowAfterItsWaitReleasesTheReservation` of `HotCounterTest`. Two expected failures there show the rest.
+
+**Closed** in 0.4.0. A sale [withdraws](counter-reservations.md) its reservation while it waits, and `ROLLBACK TO SAVEPOINT` releases one. The undone sale stays a certified read.

@@ -1,6 +1,6 @@
 package io.blipdb.replication;
 
-import java.util.Collection;
+import com.google.common.collect.Multiset;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +15,14 @@ public interface DeltaEvaluator {
     /** Returns {@code value} after {@code delta}, or null if the guard is false or a result is out of range. */
     byte @Nullable [] applyDelta(byte[] value, byte[] delta);
 
-    /**
-     * Returns a short encoding of what {@code delta} adds to {@code value}, or null if the guard is too distant for concurrent
-     * deltas to reach it.
-     */
-    default byte @Nullable [] createReservation(byte[] value, byte[] delta) {
+    /** Returns a short encoding of the guards and the effect of {@code delta}, or null if it reserves nothing. */
+    default byte @Nullable [] createReservation(byte[] delta) {
         return null;
     }
 
-    /** Returns whether {@code delta} applies to {@code value} after every subset of {@code reservations}. */
-    default boolean isApplicableAfter(byte[] value, byte[] delta, Collection<byte[]> reservations) {
-        return applyDelta(value, delta) != null;
+    /** Returns true only if each of {@code reservations} applies to {@code value} after every subset of the others. */
+    default boolean areApplicableInAnyOrder(byte[] value, Multiset<RowKey> reservations) {
+        return true;
     }
 
     /**

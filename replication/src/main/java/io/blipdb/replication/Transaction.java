@@ -264,6 +264,9 @@ public interface Transaction extends AutoCloseable {
     /** Discards the writes made since {@code savepoint}. Reads stay certified and locks stay held. */
     void rollbackTo(Savepoint savepoint);
 
+    /** Follows a {@link #rollbackTo} between statements. Releases the reservations of its deltas, without a wait. */
+    void releaseUndoneWrites();
+
     /**
      * Ends the transaction. The future completes once the writes are durable on a quorum and certified, or fails with
      * a {@link TransactionException}. Without writes and without explicit locks it is complete on return.

@@ -46,7 +46,9 @@ final class Lock {
     boolean waitsFor(Lock other) {
         return !other.holder.equals(holder)
                 && !mode.isCompatibleWith(other.mode)
-                && (other.isGranted || (!passesWaiters && QUEUE_ORDER.compare(other, this) < 0));
+                && (other.isGranted
+                        ? !LockUpgrades.passesLock(this, other)
+                        : !passesWaiters && QUEUE_ORDER.compare(other, this) < 0);
     }
 
     void writeTo(BinaryWriter writer) {

@@ -6,6 +6,7 @@ import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one transaction, of any node, in the {@link LockTable}. */
@@ -40,6 +41,17 @@ final class LockHolder {
     /** Returns whether it holds locks that a later attempt on another node may take over. */
     boolean hasMovableLocks() {
         return identity.isMovable() && !grantedLocks.isEmpty();
+    }
+
+    /** Returns the first granted lock that matches {@code predicate}, or null. */
+    @Nullable
+    Access findLock(Predicate<Access> predicate) {
+        for (Lock lock : grantedLocks) {
+            if (predicate.test(lock.access)) {
+                return lock.access;
+            }
+        }
+        return null;
     }
 
     Iterable<Lock> getLocks() {

@@ -1,11 +1,12 @@
 package io.blipdb.replication.lock;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Multiset;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
@@ -20,7 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -253,13 +254,27 @@ public final class LockManager {
 
     /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link ReservationLocks}. */
     public boolean hasReservations(byte[] counterKey) {
-        return table.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)
-                && table.hasConflict(0, ReservationLocks.createSearchRange(counterKey));
+        return table.hasReservations(counterKey);
     }
 
-    /** Returns the reservations of other transactions that precede the last of {@code owner}, by lock and oldest first. */
-    public SequencedMap<Access, byte[]> findEarlierReservations(LockOwner owner, byte[] counterKey) {
-        return table.findEarlierReservations(owner.id, counterKey);
+    /** Returns the reservations of {@code counterKey} by all transactions. */
+    public Multiset<RowKey> copyReservations(byte[] counterKey) {
+        return table.readTable(current -> current.getReservations().copyReservations(counterKey));
+    }
+
+    /** Returns the reservation locks of other transactions, oldest first, up to {@code endLock} if that is granted. */
+    public List<Access> listOtherReservations(LockOwner owner, byte[] counterKey, @Nullable Access endLock) {
+        return table.listOtherReservations(owner.id, counterKey, endLock);
+    }
+
+    /** Returns the lock with which {@code owner} holds {@code reservation}, perhaps since before a move, or null. */
+    public @Nullable Access findHeldReservation(LockOwner owner, Access reservation) {
+        if (!owner.hasSentCommand || owner.pendingReleaseCount.get() > 0) {
+            return null;
+        }
+        return table.readTable(current -> Optional.ofNullable(current.findHolder(owner.id))
+                        .map(holder -> holder.findLock(lock -> ReservationLocks.isSameReservation(lock, reservation))))
+                .orElse(null);
     }
 
     public Availability getAvailability(LockOwner owner, Access lock) {

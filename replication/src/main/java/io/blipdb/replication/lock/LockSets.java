@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
@@ -11,6 +12,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Reduces accesses to the locks that protect them. */
 public final class LockSets {
@@ -45,6 +48,19 @@ public final class LockSets {
         }
         List<Access> ranges = coverByRanges(locks);
         return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
+    }
+
+    /** The increment lock of a delta excludes the writers of its row. Its holders would deadlock on an earlier shared lock. */
+    public static List<Access> omitCounterReads(List<Access> accesses, List<Access> writes) {
+        Set<RowKey> counterKeys = writes.stream()
+                .filter(write -> write.kind() == AccessKind.DELTA)
+                .map(write -> new RowKey(write.key()))
+                .collect(Collectors.toSet());
+        return accesses.stream()
+                .filter(access -> !access.kind().isColumnRead()
+                        || access.end() != null
+                        || !counterKeys.contains(new RowKey(access.key())))
+                .toList();
     }
 
     /** Returns the lock of LOCK TABLES or DDL on a range. Its empty column mask tells it from that of a scan. */

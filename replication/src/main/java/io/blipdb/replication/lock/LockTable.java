@@ -57,6 +57,7 @@ final class LockTable {
     private final NavigableSet<Lock> grantCandidates = new TreeSet<>(Lock.QUEUE_ORDER);
 
     private final LockCapacity capacity = new LockCapacity();
+    private final ReservationIndex reservations = new ReservationIndex();
     private long arrivalCount;
     private long seqno;
 
@@ -88,9 +89,10 @@ final class LockTable {
         return identity.ownerId() == 0 ? null : holdersByOwnerId.findHolder(identity.ownerId());
     }
 
-    /** Returns whether one lock of the transaction covers {@code access}. */
+    /** Returns whether one lock of the transaction covers {@code access}, and no {@link LockUpgrades upgrade} has passed it. */
     boolean isHeld(long transactionId, Access access) {
-        return queues.hasLock(getFirstKey(access), lock -> isCoveringLock(lock, transactionId, access));
+        return queues.hasLock(getFirstKey(access), lock -> isCoveringLock(lock, transactionId, access))
+                && !(LockUpgrades.isPassable(access) && hasConflict(transactionId, access, false));
     }
 
     private static Access getFirstKey(Access access) {
@@ -100,6 +102,10 @@ final class LockTable {
     /** {@code lock} contains the first key of {@code access}. */
     private static boolean isCoveringLock(Lock lock, long transactionId, Access access) {
         return lock.holder.transactionId == transactionId && lock.isGranted && LockSets.covers(lock.access, access);
+    }
+
+    ReservationIndex getReservations() {
+        return reservations;
     }
 
     /** Returns the index of the locks, to test and prepare a search. */
@@ -383,6 +389,7 @@ final class LockTable {
                 if (isDeadlocked(holder) && !tryBreakCycleAtTableReaders(holder)) {
                     failDeadlockedRequest(holder);
                 } else {
+                    LockUpgrades.collectPassingLocks(holder, queues, grantCandidates);
                     listener.onEvent(
                             holder.memberId,
                             new LockEvent.Queued(holder.transactionId, locks.get(index), holder.isInstant));
@@ -684,11 +691,13 @@ final class LockTable {
     private void addLock(Lock lock) {
         queues.addLock(lock);
         capacity.addLock(lock.access);
+        reservations.addLock(lock);
     }
 
     private void removeLock(Lock lock) {
         queues.removeLock(lock, grantCandidates);
         capacity.removeLock(lock.access);
+        reservations.removeLock(lock);
     }
 
     private void grantAwaitedLock(Lock lock) {

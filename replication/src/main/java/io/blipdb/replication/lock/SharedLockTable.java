@@ -1,14 +1,15 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.certification.Writeset;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -86,34 +87,24 @@ final class SharedLockTable {
         return List.copyOf(locksByHolder.values());
     }
 
-    /** See {@link LockManager#findEarlierReservations}. */
-    SequencedMap<Access, byte[]> findEarlierReservations(long transactionId, byte[] counterKey) {
-        Access range = ReservationLocks.createSearchRange(counterKey);
-        List<Lock> ownLocks = new ArrayList<>();
-        List<Lock> otherLocks = readTable(current -> {
-            List<Lock> locks = new ArrayList<>();
-            current.getQueues().forEachLock(range, lock -> {
-                if (lock.isGranted && lock.access.end() == null) {
-                    (lock.holder.transactionId == transactionId ? ownLocks : locks).add(lock);
-                }
-            });
-            Map<LockHolder, Long> lastArrivalNumbers = new LinkedHashMap<>();
-            locks.forEach(lock -> lastArrivalNumbers.merge(lock.holder, lock.arrivalNumber, Math::max));
-            // Such a waiter evaluates its last guard again after this transaction has ended.
-            locks.removeIf(lock -> lock.holder.awaitedLock != null
-                    && lock.arrivalNumber == lastArrivalNumbers.getOrDefault(lock.holder, 0L)
-                    && ownLocks.stream()
-                            .anyMatch(own -> Arrays.equals(own.access.key(), lock.holder.awaitedLock.access.key())));
-            return locks;
+    boolean hasReservations(byte[] counterKey) {
+        return mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)
+                && readOptimistically(current -> current.getReservations().hasReservations(counterKey));
+    }
+
+    /** See {@link LockManager#listOtherReservations}. */
+    List<Access> listOtherReservations(long transactionId, byte[] counterKey, @Nullable Access endLock) {
+        List<Lock> locks = new ArrayList<>();
+        return readTable(current -> {
+            current.getQueues().forEachLock(ReservationLocks.createSearchRange(counterKey), locks::add);
+            return locks.stream()
+                    .filter(lock -> lock.isGranted && ReservationLocks.isReservation(lock.access))
+                    .sorted(Comparator.comparingLong(lock -> lock.arrivalNumber))
+                    .takeWhile(lock -> !lock.access.equals(endLock))
+                    .filter(lock -> lock.holder.transactionId != transactionId)
+                    .map(lock -> lock.access)
+                    .toList();
         });
-        long ownArrivalNumber =
-                ownLocks.stream().mapToLong(lock -> lock.arrivalNumber).max().orElse(Long.MAX_VALUE);
-        otherLocks.removeIf(lock -> lock.arrivalNumber > ownArrivalNumber);
-        otherLocks.sort(Lock.QUEUE_ORDER);
-        SequencedMap<Access, byte[]> reservations = new LinkedHashMap<>();
-        otherLocks.forEach(
-                lock -> reservations.put(lock.access, ReservationLocks.extractReservation(lock.access, range)));
-        return reservations;
     }
 
     boolean hasHolder(long transactionId, Predicate<LockHolder> predicate) {
@@ -176,6 +167,15 @@ final class SharedLockTable {
         if (committer != null && committer.isRevoked) {
             return writeset.accesses().getFirst();
         }
+        for (GuardedDelta delta : writeset.deltas()) {
+            // A delta without a reservation has not been checked against those of others.
+            if (table.getReservations().hasReservations(delta.key())
+                    && (committer == null
+                            || committer.findLock(lock -> ReservationLocks.isReservationOf(lock, delta.key()))
+                                    == null)) {
+                return Access.ofKey(AccessKind.DELTA, delta.key(), 0);
+            }
+        }
         return writeset.findAccess(access -> isLocked(writeset.transactionId(), access));
     }
 
@@ -193,7 +193,8 @@ final class SharedLockTable {
         if (queues.needsPreparation(access)) {
             changeTable(_ -> queues.prepareSearch(access));
         }
-        return table.hasConflict(transactionId, access, false);
+        // A lock of the committer has passed the conflicting ones; see LockUpgrades.
+        return table.hasConflict(transactionId, access, false) && !table.isHeld(transactionId, access);
     }
 
     /** Only the writer may call it. */

@@ -14,7 +14,6 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
-import io.blipdb.replication.RowKey;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.StatementKind;
@@ -34,10 +33,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the life cycle of a {@link Transaction} and its statements. {@link TransactionData} does the reads and writes. */
@@ -231,9 +228,11 @@ public final class ReplicatedTransaction implements Transaction {
         if (settings.hasLockOwner()) {
             services.locks().cancelWait(settings.getLockOwner());
         }
-        if (!ended && data != null && data.getLocks().hasFailedConfirmation()) {
-            data.discardStatement();
-            data.getLocks().releaseUnusedReservations();
+        if (!ended && data != null) {
+            if (data.getLocks().hasFailedConfirmation()) {
+                data.discardStatement();
+            }
+            data.getLocks().getReservations().releaseUnusedLocks();
         }
     }
 
@@ -462,10 +461,6 @@ public final class ReplicatedTransaction implements Transaction {
         if (getData().getLocks().locksCounter(key)) {
             return false;
         }
-        if (snapshot.isUnverified()) {
-            // The guard is no recorded read, so the confirmation could not tell that it still holds.
-            throw new RestartStatementException(snapshot.requestBarrier());
-        }
         requireDiskSpace(key);
         return getData().addDelta(key, delta, columnMask);
     }
@@ -490,6 +485,13 @@ public final class ReplicatedTransaction implements Transaction {
     public void rollbackTo(Savepoint savepoint) {
         if (!ended && data != null) {
             data.rollbackTo(savepoint.writeCount());
+        }
+    }
+
+    @Override
+    public void releaseUndoneWrites() {
+        if (!ended && data != null) {
+            data.getLocks().getReservations().releaseUnusedLocks();
         }
     }
 
@@ -584,8 +586,7 @@ public final class ReplicatedTransaction implements Transaction {
             List<Access> accesses =
                     new ArrayList<>(commit == null ? getData().getTable().getAccesses() : commit.getAccesses());
             accesses.remove(CATALOG_READ);
-            removeCounterReads(accesses);
-            retry.plannedLocks = planLocks(accesses);
+            retry.plannedLocks = planLocks(LockSets.omitCounterReads(accesses, accesses));
         }
         commit = null;
         settings.getLockOwner().setCommitting(false);
@@ -594,16 +595,6 @@ public final class ReplicatedTransaction implements Transaction {
             discardState();
         }
         return retry;
-    }
-
-    /** The increment lock of a delta excludes the writers of its row. Its holders would deadlock on a further shared lock. */
-    private static void removeCounterReads(List<Access> accesses) {
-        Set<RowKey> counterKeys = accesses.stream()
-                .filter(access -> access.kind() == AccessKind.DELTA)
-                .map(access -> new RowKey(access.key()))
-                .collect(Collectors.toSet());
-        accesses.removeIf(access ->
-                access.kind().isColumnRead() && access.end() == null && counterKeys.contains(new RowKey(access.key())));
     }
 
     private List<Access> planLocks(List<Access> accesses) {

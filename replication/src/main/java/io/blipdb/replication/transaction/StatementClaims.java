@@ -2,7 +2,6 @@ package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.LockSets;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +15,6 @@ final class StatementClaims {
         /** Whether the locks exclude across nodes until the transaction ends, and their rows were unchanged at the grant. */
         private boolean isPromised;
     }
-
-    /** The reservation {@code lock} for the last step of {@code delta}. */
-    record Reservation(GuardedDelta delta, Access lock) {}
 
     final List<Access> readKeys = new ArrayList<>();
     final List<Access> ranges = new ArrayList<>();
@@ -58,8 +54,7 @@ final class StatementClaims {
     final List<Access> absentParentKeys = new ArrayList<>();
 
     /** A statement has at most one delta. */
-    @Nullable
-    Reservation reservation;
+    CounterReservations.@Nullable Claim reservation;
 
     /** Whether the statement's certified plain reads count as {@link #currentReads}. */
     boolean hasCurrentPlainReads;

@@ -207,8 +207,16 @@ final class TransactionData implements TransactionLocks.Statement {
             steps.add(step);
         }
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
+        CounterReservations.Claim reservation = locks.getReservations().createClaim(delta, getWriteCount());
+        if (reservation != null && !locks.getReservations().hasRoom(reservation)) {
+            return false;
+        }
+        if (reservation == null && snapshot.isUnverified()) {
+            // The guard is no recorded read, so only a reservation can tell that it still holds.
+            throw new RestartStatementException(snapshot.requestBarrier());
+        }
         lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
-        locks.claimReservation(delta, getTable().getDeltas().size(), value);
+        locks.getClaims().reservation = reservation;
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }
@@ -243,6 +251,7 @@ final class TransactionData implements TransactionLocks.Statement {
     /** Undoes the writes after the first {@code writeCount}. No reader has to wait for the inserts among them. */
     void rollbackTo(int writeCount) {
         getTable().rollbackTo(writeCount);
+        locks.getReservations().rollbackTo(writeCount);
         locks.getClaims().removeLastInserts(lock -> {
             Write write = getTable().findWrite(getTable().getEntry(lock.key()));
             return write == null || write.value() == null;
@@ -293,8 +302,8 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
-    public int getDeltaCount() {
-        return getTable().getDeltas().size();
+    public List<Write> listOwnWrites() {
+        return getTable().listWritesAfter(statementStartWriteCount);
     }
 
     @Override

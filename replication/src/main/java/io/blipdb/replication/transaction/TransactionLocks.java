@@ -2,11 +2,9 @@ package io.blipdb.replication.transaction;
 
 import static io.blipdb.replication.transaction.StatementClaims.concat;
 
-import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
-import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
@@ -17,7 +15,6 @@ import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
-import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.InsertLocks;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockManager.Availability;
@@ -31,11 +28,8 @@ import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -73,8 +67,8 @@ final class TransactionLocks {
         /** Unlike {@link #hasWrites}, this ignores the earlier statements. */
         boolean hasOwnWrites();
 
-        /** Returns the number of the transaction's deltas whose guards have to hold at its commit. */
-        int getDeltaCount();
+        /** Returns the writes of this statement. */
+        List<Write> listOwnWrites();
 
         /** Returns whether an earlier statement has written a key of {@code access}. */
         boolean hasEarlierWrite(Access access);
@@ -94,12 +88,10 @@ final class TransactionLocks {
     private final Statement statement;
     private final StatementClaims claims = new StatementClaims();
     private final CascadeGuard cascadeGuard = new CascadeGuard();
+    private final CounterReservations reservations;
 
     /** The parents of the child rows that the transaction has written. */
     private final NavigableSet<byte[]> referencedKeys = new TreeSet<>(Arrays::compareUnsigned);
-
-    /** The requested reservations, with the number of their delta. */
-    private final Map<Access, Integer> deltaNumbersByReservation = new LinkedHashMap<>();
 
     /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
     private @Nullable Set<Access> deniedLocks;
@@ -154,6 +146,7 @@ final class TransactionLocks {
         this.settings = settings;
         this.snapshot = snapshot;
         this.statement = statement;
+        this.reservations = new CounterReservations(services, settings, snapshot);
     }
 
     /** Starts a statement other than the first. */
@@ -188,6 +181,10 @@ final class TransactionLocks {
 
     CascadeGuard getCascadeGuard() {
         return cascadeGuard;
+    }
+
+    CounterReservations getReservations() {
+        return reservations;
     }
 
     /** After a statement's failure, returns whether it failed for want of a lock, and so has shown nothing. */
@@ -450,12 +447,13 @@ final class TransactionLocks {
             throw lockLoss;
         }
         if (!isExecuting) {
-            releaseUnusedReservations();
+            reservations.releaseUnusedLocks();
         }
         if (!claims.skippingScans.isEmpty() && !claims.hasReads()) {
             claims.skippingScans.forEach(this::claimCurrentRead);
         }
         if (claims.isEmpty() && !snapshot.isUnverified() && !locksPlainReads()) {
+            reservations.checkWrites(statement.listOwnWrites());
             return ReplicatedTransaction.COMPLETED;
         }
         isConfirming = true;
@@ -494,10 +492,11 @@ final class TransactionLocks {
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
-        return settings.getStatementKind() == StatementKind.WRITE && !isHotCounter(key);
+        return settings.getStatementKind() == StatementKind.WRITE
+                && (!isHotCounter(key) || holdsKeyLock(AccessKind.EXCLUSIVE, key));
     }
 
-    /** A reservation shows that the counter is hot on another node. The holders of increment locks would deadlock on their upgrade. */
+    /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
     boolean isHotCounter(byte[] key) {
         return services.contention().isHotCounter(key)
                 || manager.hasReservations(key)
@@ -508,38 +507,6 @@ final class TransactionLocks {
         LockOwner owner = settings.getLockOwner();
         return owner.hasSentCommand()
                 && manager.getAvailability(owner, Access.ofKey(kind, key, ColumnMask.ALL)) == Availability.HELD;
-    }
-
-    /**
-     * Claims a reservation for the last step of {@code delta}, which was applied to {@code value}. A replay holds its
-     * reservations already, and a single statement needs one only beside those of open transactions.
-     */
-    void claimReservation(GuardedDelta delta, int deltaNumber, byte[] value) {
-        if (settings.ignoresOpenInserts() || (!excludesReaders() && !manager.hasReservations(delta.key()))) {
-            return;
-        }
-        byte[] reservation =
-                services.deltaEvaluator().createReservation(value, delta.steps().getLast());
-        if (reservation != null) {
-            claims.reservation = new StatementClaims.Reservation(
-                    delta,
-                    ReservationLocks.createLock(
-                            delta.key(), settings.getLockOwner().getId(), deltaNumber, reservation));
-        }
-    }
-
-    /** Releases the reservations of discarded executions, without a wait. The release precedes later requests in the log. */
-    void releaseUnusedReservations() {
-        if (deltaNumbersByReservation.isEmpty()) {
-            return;
-        }
-        int deltaCount = statement.getDeltaCount();
-        List<Access> unused = List.copyOf(Maps.filterValues(deltaNumbersByReservation, number -> number > deltaCount)
-                .keySet());
-        if (!unused.isEmpty()) {
-            unused.forEach(deltaNumbersByReservation::remove);
-            var _ = manager.releaseProvisionalLocks(settings.getLockOwner(), unused);
-        }
     }
 
     /**
@@ -834,7 +801,9 @@ final class TransactionLocks {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
             }
-            List<Access> requestedReads = locksPlainReads() ? concat(reads, listPlainReads()) : reads;
+            List<Access> requestedReads = locksPlainReads()
+                    ? concat(reads, LockSets.omitCounterReads(listPlainReads(), claims.writtenKeys))
+                    : reads;
             List<Access> writeLocks = excludesReaders() ? listLockedWrites(requestedReads) : List.of();
             boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters(writeLocks))
                     && !exceedsLockTable(writeLocks);
@@ -944,10 +913,18 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> lockRemainingClaims() {
+            CounterReservations.Claim reservation = claims.reservation;
+            return reservation == null
+                    ? lockImplicitly()
+                    : reservations.reserveDelta(
+                            reservation, TransactionLocks.this::restartStaleStatement, this::lockImplicitly);
+        }
+
+        private CompletableFuture<@Nullable Void> lockImplicitly() {
             List<Access> keys = hasLockedReads ? claims.writtenKeys : concat(claims.readKeys, claims.writtenKeys);
             List<Access> ranges = hasLockedReads ? List.of() : claims.ranges;
             if (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty()) {
-                return reserveDelta();
+                return awaitBarrier();
             }
             boolean keepsLocks = !isOnlyStatement || isExecuting || statement.hasWrites();
             if (!keepsLocks && hasAwaitedHolders) {
@@ -957,12 +934,12 @@ final class TransactionLocks {
             boolean isFree = manager.tryLockImplicitly(
                     owner, keys, concat(ranges, claims.indexEntries), keepsLocks && !isContended);
             if (isFree && !isContended) {
-                return keepsLocks ? reserveDelta() : completeConfirmation();
+                return keepsLocks ? awaitBarrier() : completeConfirmation();
             }
             List<Access> locks = LockSets.coverAccesses(
                     concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
             if (isFree || !isOnlyStatement || hasAwaitedHolders || hasLockedReads || isExecuting || !restartAllowed) {
-                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::reserveDelta);
+                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::awaitBarrier);
             }
             // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
             hasAwaitedHolders = true;
@@ -971,47 +948,6 @@ final class TransactionLocks {
                 followsLogRound = isLogRound;
                 throw statement.restartOnLatestSnapshot();
             });
-        }
-
-        private CompletableFuture<@Nullable Void> reserveDelta() {
-            StatementClaims.Reservation reservation = claims.reservation;
-            if (reservation == null
-                    || !restartAllowed
-                    || !manager.hasRoomForOptionalLocks(owner, List.of(reservation.lock()))) {
-                return awaitBarrier();
-            }
-            if (!isOnlyStatement) {
-                deltaNumbersByReservation.put(reservation.lock(), statement.getDeltaCount());
-            }
-            return acquireLocks(List.of(reservation.lock()), List.of(), LockPurpose.PROGRESS, () -> {
-                SequencedMap<Access, byte[]> earlier = manager.findEarlierReservations(
-                        owner, reservation.delta().key());
-                // The row has to include each commit that has released a reservation.
-                long seqno = services.appliedState().getWindow().getCertifiedSeqno();
-                return continueAfter(
-                        seqno <= services.appliedState().getAppliedSeqno() ? null : snapshot.awaitSeqno(seqno),
-                        () -> awaitReservations(reservation.delta(), earlier));
-            });
-        }
-
-        /** Waits for the oldest of the {@code earlier} reservations if their commits could falsify the last guard of {@code delta}. */
-        private CompletableFuture<@Nullable Void> awaitReservations(
-                GuardedDelta delta, SequencedMap<Access, byte[]> earlier) {
-            DeltaEvaluator evaluator = services.deltaEvaluator();
-            List<byte[]> steps = delta.steps();
-            byte[] value = GuardedDelta.applySteps(
-                    evaluator, snapshot.readLatestValue(delta.key()), steps.subList(0, steps.size() - 1));
-            if (value == null || evaluator.isApplicableAfter(value, steps.getLast(), earlier.values())) {
-                return awaitBarrier();
-            }
-            if (evaluator.applyDelta(value, steps.getLast()) == null) {
-                throw restartStaleStatement();
-            }
-            Access lock =
-                    InsertLocks.createWaitOnlyLock(earlier.firstEntry().getKey().key());
-            CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
-                    owner, List.of(lock), List.of(), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos());
-            return wait == null ? awaitBarrier() : continueAfter(wait, this::reserveDelta);
         }
 
         /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */
@@ -1075,6 +1011,7 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> completeConfirmation() {
+            reservations.checkWrites(statement.listOwnWrites());
             provisionalLocks = List.of();
             holdsOnlyUnconfirmedLocks = false;
             if (promisesReads) {

@@ -174,6 +174,11 @@ final class TransactionTable {
         return writes.size();
     }
 
+    /** Returns a view of all writes but the first {@code writeCount}. */
+    List<Write> listWritesAfter(int writeCount) {
+        return writes.subList(Math.min(writeCount, writes.size()), writes.size());
+    }
+
     long getEncodedBytes() {
         return encodedBytes;
     }

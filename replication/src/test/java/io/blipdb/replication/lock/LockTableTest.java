@@ -246,8 +246,21 @@ class LockTableTest {
                 .toList();
         return granted.stream()
                 .anyMatch(first -> granted.stream()
-                        .anyMatch(second ->
-                                !first.holder.equals(second.holder) && first.access.conflictsAfter(second.access)));
+                        .anyMatch(second -> !first.holder.equals(second.holder)
+                                && first.access.conflictsAfter(second.access)
+                                && !isPassed(table, first, second)
+                                && !isPassed(table, second, first)));
+    }
+
+    /** Only a holder of the same counter may pass an increment lock, which then must not count as held. */
+    private static boolean isPassed(LockTable table, Lock increment, Lock upgrade) {
+        return increment.mode == RowLockMode.INCREMENT
+                && increment.access.end() == null
+                && upgrade.holder.findLock(lock -> Arrays.compareUnsigned(lock.key(), increment.access.key()) <= 0
+                                && LockSets.covers(lock, increment.access)
+                                && !lock.equals(upgrade.access))
+                        != null
+                && !table.isHeld(increment.holder.transactionId, increment.access);
     }
 
     private static void releaseRunningHolders(LockTable table) {

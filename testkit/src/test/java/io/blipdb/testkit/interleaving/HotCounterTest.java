@@ -3,16 +3,17 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sales of the last units of a counter that is hot on two of three nodes. One sale of 2 of its 3 units is uncommitted. */
 @Timeout(300)
@@ -98,17 +99,13 @@ class HotCounterTest {
                     buyer,
                     "SELECT id FROM d.stock WHERE id = 3 AND remaining = 0; SELECT id FROM d.stock WHERE id = 3 FOR SHARE");
         }
-        cluster.executeScript(reader, "BEGIN; SELECT id FROM d.stock WHERE id = 2 FOR UPDATE");
-        SimulatedConnection supplier = cluster.openConnection(1);
-        cluster.executeScript(supplier, "BEGIN");
-        CompletableFuture<Response> increment =
-                supplier.submitStatement("UPDATE d.stock SET remaining = remaining + 1 WHERE id = 2");
-        cluster.runUntil(increment::isDone, Duration.ofMillis(100));
+        for (SimulatedConnection buyer : List.of(first, second)) {
+            cluster.executeScript(buyer, "SELECT id FROM d.stock WHERE id = 4 AND remaining = 0");
+        }
+        cluster.executeScript(reader, "INSERT INTO d.stock VALUES (4, 1)");
+
         List<CompletableFuture<Response>> commits =
                 List.of(first.submitStatement("COMMIT"), second.submitStatement("COMMIT"));
-        cluster.runUntil(commits.getFirst()::isDone, Duration.ofMillis(100));
-
-        cluster.executeScript(reader, "COMMIT");
 
         assertThat(commits)
                 .map(commit -> cluster.awaitResult(commit).errorNumber())
@@ -116,17 +113,140 @@ class HotCounterTest {
         assertRemaining("0");
     }
 
-    @Test
-    @ExpectedFailure(issue = "hot_counter_promises_last_unit_twice", message = "the locking read.*but was: 0")
-    void lockingReadWaitsForAnUncommittedSaleOnAnotherNode() {
-        Response read =
-                cluster.awaitResult(second.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 | SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE               | 1205
+            0 | SELECT remaining FROM d.stock FOR SHARE                             | 1205
+            0 | SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE NOWAIT        | 3572
+            0 | UPDATE d.stock SET remaining = 0 WHERE id = 2 AND remaining = 3     | 1205
+            1 | UPDATE d.stock SET remaining = 0 WHERE id = 2 AND remaining = 3     | 1205
+            0 | UPDATE d.stock SET remaining = remaining - 2 WHERE id = 2           | 1205
+            1 | UPDATE d.stock SET remaining = remaining - 2 WHERE id = 2           | 1205
+            1 | INSERT INTO d.stock VALUES (2, 0) ON DUPLICATE KEY UPDATE remaining = 0 | 1205
+            1 | DELETE FROM d.stock                                                 | 1205
+            """)
+    void statementThatCouldTakeAReservedUnitWaitsOnAnotherNode(int autocommit, String sql, int expectedError) {
+        cluster.executeScript(second, "COMMIT; SET autocommit = " + autocommit);
 
-        assertThat(read.errorNumber()).as("the locking read").isEqualTo(1205);
+        assertThat(cluster.awaitResult(second.submitStatement(sql)).errorNumber())
+                .isEqualTo(expectedError);
+
+        cluster.executeScript(second, "COMMIT");
+        cluster.executeScript(first, "COMMIT");
+        assertRemaining("1");
     }
 
     @Test
-    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
+    void saleFromALargeStockIsReservedToo() {
+        cluster.executeScript(
+                first, "COMMIT; UPDATE d.stock SET remaining = 1000000 WHERE id = 2; BEGIN; " + formatSale(1));
+
+        assertThat(cluster.awaitResult(second.submitStatement(formatSale(1_000_000)))
+                        .errorNumber())
+                .isEqualTo(1205);
+    }
+
+    @Test
+    void autocommitSaleThatHasNotSeenAReservationDoesNotTakeItsUnit() {
+        cluster.executeScript(first, "ROLLBACK; BEGIN");
+        // After this commit the next sale executes on the local snapshot, without a read barrier.
+        cluster.executeScript(second, "COMMIT; SET innodb_lock_wait_timeout = 50; " + formatSale(1));
+        Runnable resume = cluster.stallApply(2);
+        cluster.executeScript(cluster.openConnection(0), "INSERT INTO d.stock VALUES (3, 1)");
+        cluster.executeScript(first, formatSale(2));
+        CompletableFuture<Response> autocommitSale = startStatement(second, formatSale(1));
+        resume.run();
+
+        assertThat(cluster.awaitResult(first.submitStatement("COMMIT")).errorNumber())
+                .isZero();
+
+        assertThat(cluster.awaitResult(autocommitSale).errorNumber()).isZero();
+        assertRemaining("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT remaining FROM d.stock WHERE id = 2",
+                "SELECT remaining FROM d.stock WHERE id = 2 FOR SHARE",
+                "SELECT remaining FROM d.stock FOR UPDATE",
+                "UPDATE d.stock SET remaining = 100 WHERE id = 2 AND remaining < 0"
+            })
+    void salesGoOnToUseTheirCounterWhileAnotherTransactionWaitsForIt(String sql) {
+        SimulatedConnection neighbor = cluster.openConnection(1);
+        SimulatedConnection reader = cluster.openConnection(0);
+        cluster.executeScript(neighbor, "BEGIN; " + formatSale(1));
+        cluster.executeScript(reader, "BEGIN");
+        CompletableFuture<Response> read =
+                startStatement(reader, "SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE");
+
+        List<CompletableFuture<Response>> commits = Stream.of(first, neighbor)
+                .map(buyer -> startStatement(buyer, sql)
+                        .thenCompose(response -> response.errorNumber() == 0
+                                ? buyer.submitStatement("COMMIT")
+                                : CompletableFuture.completedFuture(response)))
+                .toList();
+
+        assertThat(commits)
+                .map(commit -> cluster.awaitResult(commit).errorNumber())
+                .containsOnly(0);
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("0");
+    }
+
+    @Test
+    void holderOfASaleLocksItsCounterWhileAnotherHolderWaitsForItsOtherRow() {
+        cluster.executeScript(first, "INSERT INTO d.stock VALUES (3, 1)");
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1));
+        CompletableFuture<Response> read = startStatement(first, "SELECT remaining FROM d.stock WHERE id = 2");
+        CompletableFuture<Response> insert = startStatement(second, "INSERT IGNORE INTO d.stock VALUES (3, 1)");
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("1");
+        cluster.executeScript(first, "COMMIT");
+
+        assertThat(cluster.awaitResult(insert).errorNumber()).isZero();
+        cluster.executeScript(second, "COMMIT");
+        assertRemaining("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE d.stock SET remaining = 0 WHERE id = 2",
+                "UPDATE d.stock SET remaining = remaining - 1 WHERE id = 2 AND remaining >= 1",
+                "DELETE FROM d.stock WHERE id = 2"
+            })
+    void holderThatHasPassedASaleCannotTakeItsUnit(String sql) {
+        passWaitingSale();
+
+        assertThat(cluster.awaitResult(first.submitStatement(sql)).errorNumber())
+                .isEqualTo(Response.CONFLICT);
+
+        cluster.executeScript(second, "COMMIT");
+        assertRemaining("2");
+    }
+
+    @Test
+    void saleThatWasPassedCommitsAfterThePassingTransaction() {
+        passWaitingSale();
+        CompletableFuture<Response> commit = startStatement(second, "COMMIT");
+        assertThat(commit).isNotDone();
+
+        cluster.executeScript(first, "COMMIT");
+
+        assertThat(cluster.awaitResult(commit).errorNumber()).isZero();
+        assertRemaining("0");
+    }
+
+    /** {@code second} sells the last unit and waits for another row, which lets {@code first} lock the counter. */
+    private void passWaitingSale() {
+        cluster.executeScript(first, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
+        cluster.executeScript(second, formatSale(1));
+        CompletableFuture<Response> wait = startStatement(second, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
+        cluster.executeScript(first, "SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE");
+        assertThat(cluster.awaitResult(wait).errorNumber()).isEqualTo(1205);
+    }
+
+    @Test
     void rollbackToASavepointReleasesTheReservation() {
         cluster.executeScript(first, "SAVEPOINT s; " + formatSale(1) + "; ROLLBACK TO s");
 
@@ -177,7 +297,6 @@ class HotCounterTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "unused_reservation_blocks_sales", message = "the later sale.*1205")
     void saleOfAFreeUnitPassesAWaitingSaleOfAnotherTransaction() {
         cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50");
         startWaitingSale(second, 3);
@@ -188,7 +307,6 @@ class HotCounterTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "hot_counter_upgrade_deadlocks", message = "the locking read.*1213")
     void holderOfASaleLocksItsCounterWhileASaleWaitsOnTheSameNode() {
         SimulatedConnection buyer = cluster.openConnection(1);
         cluster.executeScript(buyer, "BEGIN");
@@ -198,6 +316,13 @@ class HotCounterTest {
                 cluster.awaitResult(first.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
 
         assertThat(read.errorNumber()).as("the locking read").isZero();
+    }
+
+    /** Returns once {@code sql} has ended or waits for a lock. */
+    private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
+        CompletableFuture<Response> response = connection.submitStatement(sql);
+        cluster.runUntil(response::isDone, Duration.ofMillis(100));
+        return response;
     }
 
     /** Returns once the sale waits for a lock. Its planning takes real time, which no span of virtual time bounds. */

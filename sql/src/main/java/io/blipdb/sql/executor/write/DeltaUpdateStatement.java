@@ -15,7 +15,6 @@ import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +24,9 @@ import org.jspecify.annotations.Nullable;
  * to protect them. Below SERIALIZABLE that can add conflicts, so only a hot counter takes deltas there.
  *
  * @param rows finds the row of {@code source} without locking it or reading a changed column
- * @param expectsDelta whether the last execution added a delta, and so needed a barrier and no lock
  */
 public record DeltaUpdateStatement(
-        TableWriter writer,
-        PlannedRows rows,
-        TargetSlots source,
-        DeltaTemplate delta,
-        UpdateStatement ordinaryUpdate,
-        AtomicBoolean expectsDelta)
+        TableWriter writer, PlannedRows rows, TargetSlots source, DeltaTemplate delta, UpdateStatement ordinaryUpdate)
         implements ExecutableStatement {
     @Override
     public Kind getKind() {
@@ -42,16 +35,12 @@ public record DeltaUpdateStatement(
 
     @Override
     public boolean locksTargetRows() {
-        return !expectsDelta.get();
+        return true;
     }
 
     @Override
     public void execute(StatementContext statement, ResultSink sink) {
-        boolean isDelta = allowsDelta(statement) && tryDelta(new WriteContext(statement, false), sink);
-        if (expectsDelta.get() != isDelta) {
-            expectsDelta.set(isDelta);
-        }
-        if (!isDelta) {
+        if (!allowsDelta(statement) || !tryDelta(new WriteContext(statement, false), sink)) {
             ordinaryUpdate.execute(statement, sink);
         }
     }

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Plans UPDATE of one or several tables. */
 final class UpdatePlanner {
@@ -130,7 +129,6 @@ final class UpdatePlanner {
                 planner.plan(delta.getRowCondition(), List.of(), null),
                 TargetTables.getSlots(source),
                 delta,
-                statement,
-                new AtomicBoolean());
+                statement);
     }
 }

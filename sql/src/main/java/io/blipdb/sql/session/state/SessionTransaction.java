@@ -611,6 +611,7 @@ public final class SessionTransaction {
         removeSavepointsAfter(name);
         if (transaction != null) {
             getTransaction().rollbackTo(savepoints.sequencedValues().getLast());
+            getTransaction().releaseUndoneWrites();
         }
     }
 

@@ -273,6 +273,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void releaseUndoneWrites() {
+        replicated.releaseUndoneWrites();
+    }
+
+    @Override
     public CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag) {
         store.prepareCommit();
         return replicated.commit(tag).whenComplete((_, failure) -> store.finishCommit(failure == null));

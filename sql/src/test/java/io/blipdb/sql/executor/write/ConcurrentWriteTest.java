@@ -68,15 +68,17 @@ class ConcurrentWriteTest {
 
     @ParameterizedTest
     @ValueSource(strings = {BUY, "UPDATE events SET remaining = remaining - 1 WHERE id = 1"})
-    void guardOrCheckIsEvaluatedAgainAtCommit(String decrement) {
-        // So far from its guard, the first delta reserves nothing for which the second would wait.
+    void guardOrCheckOfAnOpenDeltaCannotBeFalsified(String decrement) {
         first.execute("UPDATE events SET remaining = 1000000");
         counter.beginWithDeltas(Map.of(first, "BEGIN; " + decrement + "; INSERT INTO orders (event_id) VALUES (1)"));
-        second.execute("UPDATE events SET remaining = remaining - 1000000 WHERE id = 1");
+        second.execute("SET innodb_lock_wait_timeout = 1");
 
-        assertThat(first.commitWithoutReplay()).isEqualTo(1213);
+        assertThat(second.getErrorNumber("UPDATE events SET remaining = remaining - 1000000 WHERE id = 1"))
+                .isEqualTo(1205);
+
+        assertThat(first.commitWithoutReplay()).isZero();
         assertThat(first.queryRow("SELECT remaining, (SELECT COUNT(*) FROM orders) FROM events"))
-                .isEqualTo("0|0");
+                .isEqualTo("999999|1");
     }
 
     @ParameterizedTest

@@ -33,22 +33,18 @@ class RolledBackDeltaTest {
 
     @Test
     void guardColumnThatTheDeltaDoesNotChangeStaysCertified() {
-        counter.beginWithDeltas(Map.of(
-                first,
-                BEGIN_SALE,
-                second,
-                "BEGIN; SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1"));
+        counter.beginWithDeltas(Map.of(first, BEGIN_SALE));
         first.execute("ROLLBACK TO s");
-        second.execute("COMMIT");
+        second.execute("UPDATE event SET capacity = capacity - 1 WHERE id = 1");
 
         assertThat(first.getErrorNumber("INSERT INTO hold VALUES (1); COMMIT")).isEqualTo(1213);
     }
 
     @Test
     void snapshotDoesNotAdvanceToAStateInWhichTheGuardIsFalse() {
-        counter.beginWithDeltas(
-                Map.of(first, BEGIN_SALE, second, "BEGIN; UPDATE event SET sold = sold + 1 WHERE id = 1"));
-        second.execute("UPDATE flag SET is_set = 1; COMMIT");
+        counter.beginWithDeltas(Map.of(first, BEGIN_SALE));
+        first.execute("ROLLBACK TO s");
+        second.execute("UPDATE event SET sold = sold + 1 WHERE id = 1; UPDATE flag SET is_set = 1");
 
         assertThat(first.getErrorNumber("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
                 .isEqualTo(1213);

@@ -1,8 +1,9 @@
 package io.blipdb.sql.executor.write.delta;
 
-import com.google.common.math.LongMath;
+import com.google.common.collect.Multiset;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.RowKey;
 import io.blipdb.sql.executor.write.delta.RowDelta.Guard;
 import io.blipdb.sql.executor.write.delta.RowDelta.Increment;
 import io.blipdb.sql.executor.write.delta.RowDelta.Replacement;
@@ -12,60 +13,73 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.codec.RowCells;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link RowDelta} on an encoded row. It uses only integer arithmetic, so all nodes agree. */
 public final class RowDeltaEvaluator implements DeltaEvaluator {
-    /** A delta needs no reservation if its guards still hold after this many like it. */
-    private static final long DISTANT_GUARD_DELTA_COUNT = 100_000;
+    /** Nothing changes it. */
+    private static final ReservedChanges NO_CHANGES = new ReservedChanges();
 
     @Override
     public byte @Nullable [] applyDelta(byte[] value, byte[] delta) {
-        return applyAfterReservations(value, delta, List.of());
-    }
-
-    @Override
-    public byte @Nullable [] createReservation(byte[] value, byte[] delta) {
-        List<Step> increments = new ArrayList<>();
-        List<Step> repetitions = new ArrayList<>();
-        for (Step step : RowDelta.decode(delta).steps()) {
-            if (step instanceof Increment(int slot, long amount)) {
-                increments.add(step);
-                repetitions.add(new Increment(slot, LongMath.saturatedMultiply(amount, DISTANT_GUARD_DELTA_COUNT)));
-            }
-        }
-        return applyAfterReservations(value, delta, List.of(new RowDelta(repetitions))) == null
-                ? new RowDelta(increments).encode()
-                : null;
-    }
-
-    @Override
-    public boolean isApplicableAfter(byte[] value, byte[] delta, Collection<byte[]> reservations) {
-        return applyAfterReservations(
-                        value,
-                        delta,
-                        reservations.stream().map(RowDelta::decode).toList())
-                != null;
-    }
-
-    /** Only the guards see {@code reservations}. */
-    private static byte @Nullable [] applyAfterReservations(byte[] value, byte[] delta, List<RowDelta> reservations) {
         RowCells cells = RowCells.split(value);
-        if (cells == null) {
-            return null;
-        }
         try {
-            for (Step step : RowDelta.decode(delta).steps()) {
-                if (!applyStep(step, cells, reservations)) {
-                    return null;
-                }
-            }
+            return cells != null && applySteps(RowDelta.decode(delta), cells, NO_CHANGES) ? cells.joinCells() : null;
         } catch (ArithmeticException overflow) {
             return null;
         }
-        return cells.joinCells();
+    }
+
+    /** Omits the cells of replacements, which may be long and differ for each sale, unless a guard reads them. */
+    @Override
+    public byte[] createReservation(byte[] delta) {
+        List<Step> steps = RowDelta.decode(delta).steps();
+        return new RowDelta(steps.stream()
+                        .map(step -> step instanceof Replacement replacement && !isGuarded(replacement.slot(), steps)
+                                ? new Replacement(replacement.slot(), new byte[0])
+                                : step)
+                        .toList())
+                .encode();
+    }
+
+    private static boolean isGuarded(int slot, List<Step> steps) {
+        return steps.stream()
+                .anyMatch(step ->
+                        step instanceof Guard guard && guard.terms().stream().anyMatch(term -> term.slot() == slot));
+    }
+
+    @Override
+    public boolean areApplicableInAnyOrder(byte[] value, Multiset<RowKey> reservations) {
+        var changes = new ReservedChanges();
+        List<RowDelta> deltas = new ArrayList<>();
+        try {
+            for (Multiset.Entry<RowKey> entry : reservations.entrySet()) {
+                deltas.add(RowDelta.decode(entry.getElement().bytes()));
+                changes.addDeltas(deltas.getLast(), entry.getCount());
+            }
+            for (RowDelta delta : deltas) {
+                RowCells cells = RowCells.split(value);
+                changes.addDeltas(delta, -1);
+                if (cells == null || !applySteps(delta, cells, changes)) {
+                    return false;
+                }
+                changes.addDeltas(delta, 1);
+            }
+            return true;
+        } catch (ArithmeticException overflow) {
+            return false;
+        }
+    }
+
+    /** Returns false if a step is rejected, with or without some of {@code changes}. Those do not reach {@code cells}. */
+    private static boolean applySteps(RowDelta delta, RowCells cells, ReservedChanges changes) {
+        for (Step step : delta.steps()) {
+            if (!applyStep(step, cells, changes)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Override
@@ -85,46 +99,32 @@ public final class RowDeltaEvaluator implements DeltaEvaluator {
     }
 
     /** A step is rejected if it reads NULL, or uses a column that was added after the row was written. */
-    private static boolean applyStep(Step step, RowCells cells, List<RowDelta> reservations) {
+    private static boolean applyStep(Step step, RowCells cells, ReservedChanges changes) {
         return switch (step) {
-            case Guard guard -> isSatisfied(guard, cells, reservations);
+            case Guard guard -> isSatisfied(guard, cells, changes);
             case Increment(int slot, long amount) -> {
                 Long number = cells.findNumber(slot);
                 yield number != null
+                        && !changes.isReplaced(slot)
                         && cells.replaceCell(slot, RowCells.encodeCell(SqlType.BIGINT, Math.addExact(number, amount)));
             }
             case Replacement(int slot, byte[] cell) -> cells.replaceCell(slot, cell);
         };
     }
 
-    private static boolean isSatisfied(Guard guard, RowCells cells, List<RowDelta> reservations) {
-        long sum = 0;
+    private static boolean isSatisfied(Guard guard, RowCells cells, ReservedChanges changes) {
+        long minSum = 0;
+        long maxSum = 0;
         for (Term term : guard.terms()) {
             Long number = cells.findNumber(term.slot());
-            if (number == null) {
+            if (number == null || changes.isReplaced(term.slot())) {
                 return false;
             }
-            sum = term.negated() ? Math.subtractExact(sum, number) : Math.addExact(sum, number);
-        }
-        long minSum = sum;
-        long maxSum = sum;
-        for (int index = 0; index < reservations.size(); index++) {
-            long change = computeSumChange(guard, reservations.get(index));
-            minSum = Math.addExact(minSum, Math.min(change, 0));
-            maxSum = Math.addExact(maxSum, Math.max(change, 0));
+            long minNumber = Math.addExact(number, changes.getMinChange(term.slot()));
+            long maxNumber = Math.addExact(number, changes.getMaxChange(term.slot()));
+            minSum = term.negated() ? Math.subtractExact(minSum, maxNumber) : Math.addExact(minSum, minNumber);
+            maxSum = term.negated() ? Math.subtractExact(maxSum, minNumber) : Math.addExact(maxSum, maxNumber);
         }
         return guard.minimum() <= minSum && maxSum <= guard.maximum();
-    }
-
-    private static long computeSumChange(Guard guard, RowDelta reservation) {
-        long change = 0;
-        for (Step step : reservation.steps()) {
-            for (Term term : guard.terms()) {
-                if (step instanceof Increment(int slot, long amount) && slot == term.slot()) {
-                    change = term.negated() ? Math.subtractExact(change, amount) : Math.addExact(change, amount);
-                }
-            }
-        }
-        return change;
     }
 }

@@ -1,0 +1,31 @@
+# Reservations that no statement can take away
+
+**Problem.** A sale of a hot counter in an open transaction was told "1 row", and could still lose its unit in five ways: to `FOR UPDATE` or an ordinary
+write on another node, to an autocommit sale that was in transit, to anything while the guard was 100,000 sales away, and to a delta with a weaker guard or
+none, since a delta checked only its own guard. `HotCounterTest` showed them. Sales that went on to read their counter deadlocked, and a waiting sale held up others.
+
+**Chosen.**
+
+- Every delta in a transaction takes the row's increment lock explicitly, in one request with its reservation. Row locks, ranges, table locks, `NOWAIT` and certification
+  then see it without a rule of their own.
+- A reservation contains its guards. The check is symmetric: each delta must apply after every subset of the others. Sums by column make it linear, and
+  `ReservationIndex` counts equal reservations, so far from the guard its cost does not grow with the buyers.
+- Certification rejects a delta without a reservation while the counter has one.
+- A sale withdraws its reservation with the request that waits. It waits for the latest earlier reservation, because one that is about to be withdrawn is
+  more likely late than early. After a wait it checks before it publishes again; otherwise n waiters would wake each other n^2 times.
+- An upgrade passes the increment lock of a holder that waits. No cycle can then lead through such a lock. The order is serial: the passing transaction commits first.
+
+**Rejected, by reasoning only.**
+
+| Option | Why not |
+|---|---|
+| Row locks also search the reservations | It needs the same rule in ranges, `NOWAIT`, certification and deadlock detection. |
+| An upgrade releases its increment lock before it waits | A third transaction ahead in the queue gets the row while the sale is uncommitted. |
+| An upgrade passes every increment lock | Each running sale would lose its commit and be replayed. |
+| Shapes that use their counter lock it at once | The first transactions of a shape still deadlock. `isObservedCounter` already does that after the first. |
+| No reservation far from the guard | One large sale or `SET remaining = 0` covers any distance. |
+| Keep the reservation after `ROLLBACK TO SAVEPOINT` | Other sales wait for units that nobody wants. The price of the release is 1213 for the holder if they are gone at its commit. |
+
+**Inherent.** Two holders that each need the other's units deadlock: both have been answered, where InnoDB would have made the second wait at its first sale.
+
+**Cost.** A log round for a delta far from its guard. As a transaction's first statement, that round replaces the read barrier.

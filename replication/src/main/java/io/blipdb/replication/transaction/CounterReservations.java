@@ -1,0 +1,231 @@
+package io.blipdb.replication.transaction;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.RowKey;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.GuardedDelta;
+import io.blipdb.replication.lock.InsertLocks;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.ReservationLocks;
+import io.blipdb.replication.transaction.TransactionSnapshot.Step;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ReservationLocks} of one transaction. A delta is answered only if it and the earlier reservations of its counter
+ * can commit in any order. The increment lock that it takes with its reservation keeps all other writes from the row.
+ */
+final class CounterReservations {
+    /** The reservation {@code lock} for the last step of {@code delta}, which is the write at {@code writeIndex}. */
+    record Claim(GuardedDelta delta, int writeIndex, Access lock) {}
+
+    private final TransactionServices services;
+    private final LockManager manager;
+    private final DeltaEvaluator evaluator;
+    private final TransactionSettings settings;
+    private final TransactionSnapshot snapshot;
+    private final Map<Access, Integer> writeIndexesByLock = new LinkedHashMap<>();
+
+    /** The reservations whose deltas were rolled back. The next execution of their statement may use them again. */
+    private final Set<Access> unusedLocks = new LinkedHashSet<>();
+
+    CounterReservations(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
+        this.services = services;
+        this.manager = services.locks();
+        this.evaluator = services.deltaEvaluator();
+        this.settings = settings;
+        this.snapshot = snapshot;
+    }
+
+    /**
+     * Returns null if {@code delta} needs no reservation. A single statement needs one only beside others. If it misses
+     * those, its commit is rejected, and its retry sees them or sends a lock command first.
+     */
+    @Nullable
+    Claim createClaim(GuardedDelta delta, int writeIndex) {
+        LockOwner owner = settings.getLockOwner();
+        if (settings.getStatementKind().isSingleStatement()
+                && !owner.hasSentCommand()
+                && !manager.hasReservations(delta.key())) {
+            return null;
+        }
+        byte[] reservation = evaluator.createReservation(delta.steps().getLast());
+        return reservation == null
+                ? null
+                : new Claim(
+                        delta,
+                        writeIndex,
+                        ReservationLocks.createLock(delta.key(), owner.getId(), writeIndex, reservation));
+    }
+
+    boolean hasRoom(Claim claim) {
+        return manager.hasRoomForOptionalLocks(settings.getLockOwner(), listLocks(claim));
+    }
+
+    /** Runs {@code nextStep} once {@code claim} is reserved, or throws {@code restart} if its guard has become false. */
+    CompletableFuture<@Nullable Void> reserveDelta(
+            Claim claim, Supplier<RestartStatementException> restart, Step nextStep) {
+        Access heldLock = manager.findHeldReservation(settings.getLockOwner(), claim.lock());
+        var attempt = new Attempt(
+                heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock), restart, nextStep);
+        if (heldLock != null && settings.ignoresOpenInserts()) {
+            // The client has the answer already, and the later reservations have respected it.
+            attempt.recordUse();
+            return nextStep.runStep();
+        }
+        return attempt.publishReservation();
+    }
+
+    /** Follows the rollback of all writes but the first {@code writeCount}. */
+    void rollbackTo(int writeCount) {
+        if (!writeIndexesByLock.isEmpty()) {
+            writeIndexesByLock
+                    .entrySet()
+                    .removeIf(entry -> entry.getValue() >= writeCount && unusedLocks.add(entry.getKey()));
+        }
+    }
+
+    /** It does not wait, since the release precedes later requests in the log. A replay may yet need those reservations. */
+    void releaseUnusedLocks() {
+        if (!unusedLocks.isEmpty() && !settings.ignoresOpenInserts()) {
+            var _ = manager.releaseProvisionalLocks(settings.getLockOwner(), List.copyOf(unusedLocks));
+            unusedLocks.clear();
+        }
+    }
+
+    /**
+     * Fails the transaction if one of {@code writes} takes what another has reserved. That takes a lock which has passed the
+     * other's increment lock, so each of the two would wait for the other.
+     */
+    void checkWrites(List<Write> writes) {
+        if (!settings.hasLockOwner() || !manager.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
+            return;
+        }
+        LockOwner owner = settings.getLockOwner();
+        for (Write write : writes) {
+            if (write.access().kind() != AccessKind.WRITE
+                    || !manager.hasReservations(write.entry().key)
+                    || manager.getAvailability(owner, write.access()) != LockManager.Availability.HELD) {
+                continue;
+            }
+            List<Access> others = manager.listOtherReservations(owner, write.entry().key, null);
+            byte[] value = write.value();
+            if (!others.isEmpty()
+                    && (value == null || !evaluator.areApplicableInAnyOrder(value, countReservations(others)))) {
+                throw new TransactionException(
+                        TransactionException.Reason.DEADLOCK,
+                        "The write would falsify the guard of a delta whose transaction waits for this one",
+                        Keys.getKeyspaceId(write.entry().key));
+            }
+        }
+    }
+
+    private static List<Access> listLocks(Claim claim) {
+        return List.of(Access.ofKey(AccessKind.DELTA, claim.delta().key(), ColumnMask.ALL), claim.lock());
+    }
+
+    private static Multiset<RowKey> countReservations(List<Access> locks) {
+        Multiset<RowKey> reservations = HashMultiset.create();
+        locks.forEach(lock -> reservations.add(ReservationLocks.extractReservation(lock)));
+        return reservations;
+    }
+
+    /** The steps that reserve one delta. While it waits it has no reservation, so that it holds up no other delta. */
+    private final class Attempt {
+        private final LockOwner owner = settings.getLockOwner();
+        private final Claim claim;
+        private final byte[] key;
+        private final Supplier<RestartStatementException> restart;
+        private final Step nextStep;
+
+        Attempt(Claim claim, Supplier<RestartStatementException> restart, Step nextStep) {
+            this.claim = claim;
+            this.key = claim.delta().key();
+            this.restart = restart;
+            this.nextStep = nextStep;
+        }
+
+        void recordUse() {
+            unusedLocks.remove(claim.lock());
+            writeIndexesByLock.put(claim.lock(), claim.writeIndex());
+        }
+
+        CompletableFuture<@Nullable Void> publishReservation() {
+            recordUse();
+            List<Access> locks = listLocks(claim);
+            CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
+                    owner, locks, locks.subList(0, 1), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos());
+            return continueAfter(grant == null ? null : snapshot.recordBarrier(grant), this::checkAllReservations);
+        }
+
+        /** Far from the guard, the order of the reservations does not matter. */
+        private CompletableFuture<@Nullable Void> checkAllReservations() {
+            Multiset<RowKey> reservations = manager.copyReservations(key);
+            reservations.setCount(ReservationLocks.extractReservation(claim.lock()), 0, 1);
+            return continueAfter(awaitCertifiedCommits(), () -> {
+                byte[] value = snapshot.readLatestValue(key);
+                return value != null && evaluator.areApplicableInAnyOrder(value, reservations)
+                        ? nextStep.runStep()
+                        : checkEarlierReservations();
+            });
+        }
+
+        private CompletableFuture<@Nullable Void> checkEarlierReservations() {
+            List<Access> earlier = manager.listOtherReservations(owner, key, claim.lock());
+            return continueAfter(awaitCertifiedCommits(), () -> {
+                List<byte[]> steps = claim.delta().steps();
+                byte[] value = GuardedDelta.applySteps(
+                        evaluator, snapshot.readLatestValue(key), steps.subList(0, steps.size() - 1));
+                if (value == null || evaluator.applyDelta(value, steps.getLast()) == null) {
+                    throw restart.get();
+                }
+                List<Access> locks = new ArrayList<>(earlier);
+                locks.add(claim.lock());
+                if (!earlier.isEmpty() && !evaluator.areApplicableInAnyOrder(value, countReservations(locks))) {
+                    // The latest is the most likely to be withdrawn, and InnoDB would wait for all of them.
+                    return awaitReservation(earlier.getLast());
+                }
+                return writeIndexesByLock.containsKey(claim.lock()) ? nextStep.runStep() : publishReservation();
+            });
+        }
+
+        private CompletableFuture<@Nullable Void> awaitReservation(Access other) {
+            CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
+                    owner,
+                    List.of(InsertLocks.createWaitOnlyLock(other.key())),
+                    List.of(),
+                    writeIndexesByLock.remove(claim.lock()) == null ? List.of() : List.of(claim.lock()),
+                    LockPurpose.PROGRESS,
+                    settings.getLockWaitTimeoutNanos());
+            // Only a copy gets no wait, and its original has the reservation.
+            return wait == null ? nextStep.runStep() : continueAfter(wait, this::checkEarlierReservations);
+        }
+
+        /** The row has to include each commit that has released a reservation. */
+        private @Nullable CompletableFuture<@Nullable Void> awaitCertifiedCommits() {
+            long seqno = services.appliedState().getWindow().getCertifiedSeqno();
+            return seqno <= services.appliedState().getAppliedSeqno() ? null : snapshot.awaitSeqno(seqno);
+        }
+
+        private CompletableFuture<@Nullable Void> continueAfter(
+                @Nullable CompletableFuture<@Nullable Void> wait, Step step) {
+            return wait == null ? step.runStep() : snapshot.continueAfter(wait, step);
+        }
+    }
+}
