@@ -14,14 +14,13 @@ import java.util.List;
  * @param steps the challenges after the greeting, which depend on the passwords that the node has cached
  */
 record LoginTicket(long connectionId, InetSocketAddress address, byte[] nonce, List<Login.Step> steps) {
-    /** Release 0.2.0 neither writes nor reads the steps. */
     static LoginTicket decode(byte[] bytes) {
         ByteBuf source = Unpooled.wrappedBuffer(bytes);
         return new LoginTicket(
                 source.readLong(),
                 Fields.readAddress(source),
                 Fields.readArray(source),
-                source.isReadable() ? Fields.readList(source, LoginTicket::readStep) : List.of());
+                Fields.readList(source, LoginTicket::readStep));
     }
 
     byte[] encode() {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The entry of a router's state that holds the request ids of a session's {@code QueryKillHistory}. */
 final class RoutedKillHistory {
-    /** Like every entry with a negative key, it is signed. Nodes of release 0.2.0 only verify that. */
+    /** Like every entry with a negative key, it is signed. */
     static final long KEY = -3;
 
     private RoutedKillHistory() {}

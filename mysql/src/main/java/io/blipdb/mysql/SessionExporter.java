@@ -100,7 +100,7 @@ final class SessionExporter {
         }
         if (migration.hasOnlyRead()) {
             flags |= Progress.HAS_ONLY_READ | (migration.holdsNamedLocks() ? Progress.HOLDS_NAMED_LOCKS : 0);
-        } else if (migration.supportsVersion4Moves()) {
+        } else {
             flags |= Progress.CAN_PROBE_WRITES;
         }
         // COM_SET_OPTION executes no statement, but changes how the later ones are parsed.

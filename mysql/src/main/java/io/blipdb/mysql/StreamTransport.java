@@ -115,10 +115,7 @@ final class StreamTransport implements Transport {
     }
 
     private void sendUserChangeTicket(List<Login.Step> steps) {
-        if (session.getMigration().supportsVersion4Moves()) {
-            sendTicket(
-                    new Challenge(connection.getAuthenticator().getHandshake().nonce()), steps);
-        }
+        sendTicket(new Challenge(connection.getAuthenticator().getHandshake().nonce()), steps);
     }
 
     void resumeSession(ResumedSession resumed) {

@@ -1,6 +1,7 @@
 package io.blipdb.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.router.protocol.Ping;
 import io.netty.buffer.Unpooled;
@@ -27,13 +28,7 @@ class ChannelAcknowledgementsTest {
     }
 
     @Test
-    void pingWithoutABodyImpliesTheMaximumPendingCount() {
-        for (int index = 0; index < Ping.MAX_PENDING_COUNT; index++) {
-            acknowledgements.recordPing(Ping.readFrom(Unpooled.EMPTY_BUFFER));
-        }
-        assertThat(callCount).hasValue(0);
-
-        acknowledgements.recordPing(Ping.readFrom(Unpooled.EMPTY_BUFFER));
-        assertThat(callCount).hasValue(1);
+    void pingOfAnUnsupportedRouterIsRefusedWithTheRemedy() {
+        assertThatThrownBy(() -> Ping.readFrom(Unpooled.EMPTY_BUFFER)).hasMessageContainingAll("0.2.0", "upgrade it");
     }
 }

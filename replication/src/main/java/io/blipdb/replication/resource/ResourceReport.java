@@ -2,7 +2,6 @@ package io.blipdb.replication.resource;
 
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
-import io.blipdb.storage.DiskSpace;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -12,7 +11,7 @@ import java.util.TreeMap;
  * @param headroomBytes the disk space that new data may take; 0 while the disk is full
  * @param isVolumeUsedByStore whether the store, rather than other files, is what takes the space of the volume
  * @param heapBytesByMember the sender's maximum heap, and those that it knows of other members
- * @param deletionBytes the disk space that deletions may take; release 0.2.0 neither sends nor reads it
+ * @param deletionBytes the disk space that deletions may take
  */
 record ResourceReport(
         long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember, long deletionBytes) {
@@ -37,7 +36,7 @@ record ResourceReport(
         for (int remainingCount = reader.readLength(); remainingCount > 0; remainingCount--) {
             heapBytesByMember.put(reader.readVarintAsInt(), reader.readVarint());
         }
-        long deletionBytes = reader.hasRemaining() ? reader.readVarint() : DiskSpace.UNLIMITED.getDeletionBytes();
+        long deletionBytes = reader.readVarint();
         return new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, deletionBytes);
     }
 }

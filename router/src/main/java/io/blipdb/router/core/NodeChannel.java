@@ -45,7 +45,6 @@ final class NodeChannel implements FrameListener {
     /** The id in the cluster's registry, or 0 if the channel never opened. */
     private long id;
 
-    /** A node of release 0.2.0 reports none, which leaves it 0. */
     private long evictionTimeoutNanos;
 
     private int lastStreamId;
@@ -244,7 +243,8 @@ final class NodeChannel implements FrameListener {
         switch (type) {
             case READY -> {
                 id = body.readLong();
-                evictionTimeoutNanos = body.isReadable() ? body.readLong() : 0;
+                checkArgument(body.isReadable(), "%s runs release 0.2.0; upgrade it", node.name());
+                evictionTimeoutNanos = body.readLong();
                 state = State.OPEN;
                 sendPing();
             }

@@ -533,7 +533,7 @@ public final class RoutedSession {
     private void onProbeFrame(FrameType type, ByteBuf body) {
         if (type == FrameType.PROBED && body.readBoolean()) {
             leaveStreamForProbe(RouterCounter.FAILOVER_MOVES);
-        } else if (type == FrameType.PROBED && body.isReadable() && body.readBoolean()) {
+        } else if (type == FrameType.PROBED && body.readBoolean()) {
             // Without its row locks, the transaction cannot continue on its node either.
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else {

@@ -14,7 +14,7 @@ public enum FrameType {
     /** To the node: the session stays until its request ends. */
     PINNED,
     /**
-     * To the node: the client has taken this many bytes of {@link #OUTPUT}. Releases after 0.2.0 may add whether unread
+     * To the node: the client has taken this many bytes of {@link #OUTPUT}. A stall adds whether unread
      * output delays the client's next request.
      */
     CREDIT,
@@ -30,13 +30,13 @@ public enum FrameType {
     /** In either direction: the session has ended. From the node, bytes for the client may follow. */
     CLOSE,
 
-    /** To the router: the channel is open, under the id that follows. After 0.2.0, so does the eviction timeout in ns. */
+    /** To the router: the channel is open, with its id and the eviction timeout in ns. */
     READY,
     /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
     MEMBERS,
     /**
-     * To the router: precedes each challenge of a login, which another node can repeat from the bytes that follow. From
-     * cluster version 4 also those of COM_CHANGE_USER, whose ticket the router returns between resumption and request.
+     * To the router: precedes each challenge of a login, which another node can repeat from the bytes that follow. Also
+     * those of COM_CHANGE_USER, whose ticket the router returns between resumption and request.
      */
     TICKET,
     /** To the router: bytes for the client that do not end the request. They use credit. */
@@ -54,7 +54,7 @@ public enum FrameType {
     /** To the router: the node has dropped the stream without an answer. A commit may still be in flight. */
     LOST,
     /**
-     * To the router: whether every response of a probing {@link Resumption} was the same. Releases after 0.2.0 add whether
+     * To the router: whether every response of a probing {@link Resumption} was the same. Then whether
      * the original transaction has lost its row locks.
      */
     PROBED,

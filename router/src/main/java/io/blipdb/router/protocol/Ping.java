@@ -1,5 +1,7 @@
 package io.blipdb.router.protocol;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -9,7 +11,7 @@ import io.netty.buffer.ByteBuf;
  * @param pendingCount the number of unanswered pings at the router, including this one
  */
 public record Ping(int pendingCount) {
-    /** Bounds what is queued for a silent node. Release 0.2.0 has the same bound, and sends no {@code pendingCount}. */
+    /** Bounds what is queued for a silent node. */
     public static final int MAX_PENDING_COUNT = 8;
 
     /**
@@ -21,7 +23,8 @@ public record Ping(int pendingCount) {
     }
 
     public static Ping readFrom(ByteBuf source) {
-        return new Ping(source.isReadable() ? source.readUnsignedByte() : MAX_PENDING_COUNT);
+        checkArgument(source.isReadable(), "a router of release 0.2.0 has connected; upgrade it");
+        return new Ping(source.readUnsignedByte());
     }
 
     public void writeTo(ByteBuf target) {

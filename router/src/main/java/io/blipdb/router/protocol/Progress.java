@@ -31,11 +31,11 @@ public record Progress(int flags, List<StateEntry> changes, byte[] status, byte[
 
     /**
      * Instead of {@link #MOVABLE}: the open transaction cannot be replayed, and {@code status} has it aborted. The session
-     * is resumed only if its stream is lost. Release 0.2.0 ignores this flag.
+     * is resumed only if its stream is lost.
      */
     public static final int RESUMABLE_AFTER_LOSS = 1 << 6;
 
-    /** A probe leaves the locks of the open transaction alone, on every node. Release 0.2.0 ignores this flag. */
+    /** A probe leaves the locks of the open transaction alone, on every node. */
     public static final int CAN_PROBE_WRITES = 1 << 7;
 
     /** The meaning of that bit beside {@link #HAS_ONLY_READ}, which permits a probe anyway. */

@@ -152,7 +152,11 @@ class BalancingTest {
         private boolean isPaused;
 
         FrameSink acceptChannel(FrameListener listener) {
-            addReply(listener, FrameType.READY, 0, body -> body.writeLong(++lastChannelId));
+            addReply(
+                    listener,
+                    FrameType.READY,
+                    0,
+                    body -> body.writeLong(++lastChannelId).writeLong(0));
             return new FrameSink() {
                 @Override
                 public void sendFrame(FrameType type, int streamId, Consumer<ByteBuf> bodyWriter) {

@@ -97,7 +97,10 @@ class RouterFuzzTest extends Ticker {
 
         FuzzingNode(FrameListener listener) {
             this.listener = listener;
-            queueFrame(FrameType.READY, 0, body -> body.writeLong(random.nextLong() | 1));
+            queueFrame(
+                    FrameType.READY,
+                    0,
+                    body -> body.writeLong(random.nextLong() | 1).writeLong(0));
             queueFrame(FrameType.MEMBERS, 0, body -> Fields.writeList(body, NODES, NodeAddress::writeTo));
         }
 

@@ -44,7 +44,7 @@ final class LogClock implements AutoCloseable {
     /** Starts a new log with the commit of {@code editor}. */
     static void startLog(CatalogEditor editor, TransactionManager manager) {
         LogSettings.describeLog(LogIdentity.generate(manager.getClusterId())).forEach(editor::setGlobalVariable);
-        writeTime(editor.getTransaction(), manager);
+        writeTime(editor.getTransaction());
     }
 
     @Override
@@ -70,7 +70,7 @@ final class LogClock implements AutoCloseable {
                     byte[] stored = transaction.getUncertified(CatalogKeys.encodeLogClockKey());
                     if (stored == null
                             || Longs.fromByteArray(stored) != Instant.now().getEpochSecond()) {
-                        writeTime(transaction, manager);
+                        writeTime(transaction);
                     }
                     return true;
                 });
@@ -92,10 +92,10 @@ final class LogClock implements AutoCloseable {
         });
     }
 
-    /** The version is a commit too, so that the events of all nodes change at the same seqno. */
-    private static void writeTime(Transaction transaction, TransactionManager manager) {
+    /** A log that began before cluster version 4 changes its events at the commit of the version, alike on all nodes. */
+    private static void writeTime(Transaction transaction) {
         byte[] versionKey = CatalogKeys.encodeLogVersionKey();
-        if (manager.getClusterVersion() >= VersionRange.VERSION_4 && transaction.getUncertified(versionKey) == null) {
+        if (transaction.getUncertified(versionKey) == null) {
             transaction.putUncertified(versionKey, new byte[] {VersionRange.VERSION_4});
         }
         transaction.putUncertified(

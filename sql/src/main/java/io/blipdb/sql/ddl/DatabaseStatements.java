@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.Catalog;
@@ -45,7 +44,7 @@ final class DatabaseStatements {
                                             statement.ifNotExists() ? "IF NOT EXISTS " : "",
                                             SqlQuoting.quoteIdentifier(name)));
                 }
-                logNamedDatabase(editor, context, name);
+                logNamedDatabase(editor, name);
             }
             return exists;
         });
@@ -60,7 +59,7 @@ final class DatabaseStatements {
         context.executeEdit(editor -> {
             editor.putDatabase(applyOptions(editor.getOriginalCatalog().getDatabase(name), statement.options()));
             if (statement.name() != null) {
-                logNamedDatabase(editor, context, name);
+                logNamedDatabase(editor, name);
             }
         });
         context.setAffectedRowCount(1);
@@ -85,7 +84,7 @@ final class DatabaseStatements {
             new TableEdits(editor).dropTables(tables, context.hasForeignKeyChecks());
             views.forEach(editor::removeView);
             editor.removeDatabase(name);
-            logNamedDatabase(editor, context, name);
+            logNamedDatabase(editor, name);
             context.setAffectedRowCount((long) tables.size() + views.size());
             return true;
         });
@@ -94,10 +93,10 @@ final class DatabaseStatements {
         }
     }
 
-    /** A replica's filters test the event's database. Below cluster version 4, not every node can write such an event. */
-    private static void logNamedDatabase(CatalogEditor editor, DefinitionContext context, String name) {
+    /** A replica's filters test the event's database. */
+    private static void logNamedDatabase(CatalogEditor editor, String name) {
         LoggedStatement logged = editor.findLoggedStatement();
-        if (logged != null && context.transactions().manager().getClusterVersion() >= VersionRange.VERSION_4) {
+        if (logged != null) {
             editor.setLoggedStatement(logged.withNamedDatabase(name));
         }
     }

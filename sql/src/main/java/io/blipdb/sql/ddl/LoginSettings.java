@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
@@ -24,17 +23,11 @@ final class LoginSettings {
     static Account applySettings(
             Account account, UserSpecification user, AccountOptions options, DefinitionContext context) {
         Credential credential = createCredential(user, account);
-        Account changed = account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
+        return account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
                 .withOptions(
                         requireNonNullElse(options.maxConnectionCount(), account.maxConnectionCount()),
                         requireNonNullElse(options.locked(), account.locked()),
                         requireNonNullElse(options.requireTls(), account.tlsRequired()));
-        if ((changed.retainedCredential() != null || changed.maxConnectionCount() != 0)
-                && context.transactions().manager().getClusterVersion() < VersionRange.VERSION_3) {
-            throw SqlException.unsupported(
-                    "RETAIN CURRENT PASSWORD or MAX_USER_CONNECTIONS before every member is upgraded");
-        }
-        return changed;
     }
 
     /** As in MySQL, a retained password survives other changes, except to an empty password or another plugin. */

@@ -36,13 +36,13 @@ public final class StatementInputs {
         UUID,
         GENERATED_IDS,
         SEQUENCE_VALUE,
-        /** The result of GET_LOCK. Nodes know it from cluster version 4. */
+        /** The result of GET_LOCK. */
         NAMED_LOCK,
-        /** The connection id of another session that holds a named lock. Nodes know it from cluster version 4. */
+        /** The connection id of another session that holds a named lock. */
         NAMED_LOCK_OWNER,
-        /** The encoded {@link LockedRows} of a statement with SKIP LOCKED. Nodes know it from cluster version 4. */
+        /** The encoded {@link LockedRows} of a statement with SKIP LOCKED. */
         LOCKED_ROWS,
-        /** 1 if SLEEP was not interrupted, or else 0. Nodes know it from cluster version 4. */
+        /** 1 if SLEEP was not interrupted, or else 0. */
         SLEEP_COMPLETION
     }
 

@@ -15,7 +15,7 @@ import io.blipdb.sql.catalog.CatalogKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of the follower, as one transaction sees it. The records exist from cluster version 3. */
+/** The replicated state of the follower, as one transaction sees it. */
 record FollowerRecords(Transaction transaction) {
     private static final byte[] CONTROL_KEY = encodeKey('c');
     private static final byte[] PROGRESS_KEY = encodeKey('p');

@@ -56,9 +56,6 @@ public final class ReplicaCommand implements ExecutableStatement {
     @Override
     public void execute(StatementContext context, ResultSink sink) {
         context.requireWorkerThread();
-        if (!manager.hasReachedVersion3()) {
-            throw SqlException.unsupported("replication from a source before every member is upgraded");
-        }
         AccountIdentity account = context.getSessionMetadata().getAccount().getIdentity();
         manager.executeBlocking(transaction -> {
             var records = new FollowerRecords(transaction);

@@ -3,7 +3,6 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -206,9 +205,7 @@ final class ExecutionContext implements CommandContext {
     @Override
     public @Nullable LockedRows findLockedRows() {
         SessionMigration migration = session.getMigration();
-        return migration.isRouted()
-                        && session.getRecorder().findRecord() != null
-                        && getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4
+        return migration.isRouted() && session.getRecorder().findRecord() != null
                 ? getInputs().getLockedRows(migration.isReplaying())
                 : null;
     }
@@ -493,7 +490,7 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public boolean canStorePartialDates() {
-        return getTransactionManager().hasReachedVersion3();
+        return true;
     }
 
     @Override
@@ -586,13 +583,8 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action) {
-        boolean hasSharedLocks = getTransactionManager().hasReachedVersion3();
         getTableLocks()
-                .runWithLock(
-                        new TableUse(table, exclusive || !hasSharedLocks),
-                        getTableLockTimeout(),
-                        this::sleepInterruptibly,
-                        action);
+                .runWithLock(new TableUse(table, exclusive), getTableLockTimeout(), this::sleepInterruptibly, action);
     }
 
     @Override

@@ -39,7 +39,7 @@ final class PeerSessions implements AutoCloseable {
 
     /**
      * A KILL, the answer to one, or else the ids from the receiver's range that are open on the sender. An answer without
-     * an {@code outcome} withdraws the sender's earlier one. Release 0.2.0 ignores it.
+     * an {@code outcome} withdraws the sender's earlier one.
      */
     record Message(
             long requestId,

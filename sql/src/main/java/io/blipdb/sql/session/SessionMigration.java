@@ -2,7 +2,6 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
@@ -137,11 +136,6 @@ public final class SessionMigration {
     /** Returns whether the open transaction has executed no write statement and no locking read. */
     public boolean hasOnlyRead() {
         return recorder.hasOnlyRead();
-    }
-
-    /** Returns whether every node can replay writes in a copy, and repeat the challenges of COM_CHANGE_USER. */
-    public boolean supportsVersion4Moves() {
-        return engine.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4;
     }
 
     /** Returns whether the original of this copy no longer has the row locks that it held at {@code latestStatus}. */

@@ -3,7 +3,6 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
-import io.blipdb.group.VersionRange;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.RoleGrant;
@@ -120,10 +119,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         context.getStatementTime();
         Supplier<Long> wait = () -> context.isReplay() || control.sleep(duration) ? 1L : 0L;
         // With tables, an interruption fails the statement, and the record has that error.
-        StatementInputs inputs = context.usesTransaction()
-                        || context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4
-                ? StatementInputs.UNRECORDED
-                : context.getInputs();
+        StatementInputs inputs = context.usesTransaction() ? StatementInputs.UNRECORDED : context.getInputs();
         boolean isComplete =
                 inputs.getValue(new StatementInputs.Source(StatementInputs.Kind.SLEEP_COMPLETION), Long.class, wait)
                         == 1;
@@ -137,9 +133,6 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     /** A moved session takes its locks over before its replay, which therefore needs only the recorded result. */
     @Override
     public boolean acquireNamedLock(String name, Duration timeout) {
-        if (context.getTransactionManager().getClusterVersion() < VersionRange.VERSION_4) {
-            context.beginExternalEffect();
-        }
         long result = context.getInputs()
                 .getValue(createLockSource(StatementInputs.Kind.NAMED_LOCK, name), Long.class, () -> {
                     context.pinRequest();
@@ -179,7 +172,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
             if (session.getMigration().isLockAcquiredLater(name)) {
                 ownerId = context.getInputs().getFirstValue(source, 0);
             }
-        } else if (ownerId != 0 && context.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_4) {
+        } else if (ownerId != 0) {
             var _ = context.getInputs().getFirstValue(source, ownerId);
         }
         return ownerId == 0 ? null : ownerId;

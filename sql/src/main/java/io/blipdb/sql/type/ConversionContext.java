@@ -19,7 +19,7 @@ public interface ConversionContext {
     /** Returns whether invalid data is an error: the statement changes data, in strict mode and without IGNORE. */
     boolean isStrict();
 
-    /** Returns whether text may be stored as {@link PartialDates}, which release 0.1.0 cannot read. */
+    /** Returns whether text may be stored as {@link PartialDates}. */
     default boolean canStorePartialDates() {
         return false;
     }

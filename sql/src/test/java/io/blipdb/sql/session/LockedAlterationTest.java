@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.nio.file.Path;
@@ -33,7 +32,7 @@ class LockedAlterationTest {
     void startEngine(@TempDir Path directory) {
         database.getEngine().close();
         engine = new SqlEngine(
-                database.overrideManager(Map.of("hasReachedVersion3", this::failTableLock)),
+                database.overrideManager(Map.of("getLocalMemberId", this::failTableLock)),
                 new SqlEngineOptions("test", "", 2, Duration.ofMinutes(1), directory),
                 Map::of);
         client = new TestConnection(engine);
@@ -79,19 +78,16 @@ class LockedAlterationTest {
         }
     }
 
-    /** Every edit of the catalog asks for the cluster version, including the one that takes the table lock. */
-    private boolean failTableLock() {
+    /** The record of the table lock names this member. */
+    private int failTableLock() {
         if (StackWalker.getInstance()
                 .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("runWithTableLock")))) {
             actionBeforeLock.getAndSet(() -> {}).run();
+            RuntimeException failure = lockFailure;
+            if (failure != null) {
+                throw failure;
+            }
         }
-        RuntimeException failure = lockFailure;
-        if (failure != null
-                && StackWalker.getInstance()
-                        .walk(frames ->
-                                frames.anyMatch(frame -> frame.getClassName().equals(TableLocks.class.getName())))) {
-            throw failure;
-        }
-        return true;
+        return database.getTransactionManager().getLocalMemberId();
     }
 }

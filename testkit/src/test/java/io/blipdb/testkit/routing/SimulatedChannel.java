@@ -129,7 +129,7 @@ final class SimulatedChannel {
         private void receiveFrame(FrameType type, ByteBuf frame) {
             if (!isClosed && listener != null) {
                 if (type == FrameType.READY) {
-                    id = frame.getLong(frame.writerIndex() - Long.BYTES);
+                    id = frame.getLong(frame.writerIndex() - 2 * Long.BYTES);
                 }
                 FrameCodec.readFrame(frame, listener);
             }

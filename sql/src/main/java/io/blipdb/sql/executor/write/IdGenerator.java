@@ -72,8 +72,8 @@ final class IdGenerator {
     }
 
     /**
-     * Restarts the statement if a generated value caused {@code conflict}. Before cluster version 3, this node does
-     * not learn of another's explicit value inside its share, and its row must not be mistaken for a duplicate and replaced or updated.
+     * Restarts the statement if a generated value caused {@code conflict}. A row that
+     * release 0.1.0 stored inside this node's share must not be mistaken for a duplicate and replaced or updated.
      */
     void checkGeneratedValue(KeyConflict conflict) {
         if (column.isUniqueAlone()

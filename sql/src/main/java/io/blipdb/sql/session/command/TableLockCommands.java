@@ -104,9 +104,6 @@ final class TableLockCommands {
     static SessionCommand planGlobalReadLock(PlanningContext planning) {
         planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.RELOAD));
         return SessionCommand.afterCommit(context -> {
-            if (!context.getTransactionManager().hasReachedVersion3()) {
-                throw SqlException.unsupported("FLUSH TABLES WITH READ LOCK before cluster version 3");
-            }
             if (context.getTableLocks().hasLocks()) {
                 throw new SqlException(ErrorCode.LOCK_OR_ACTIVE_TRANSACTION);
             }

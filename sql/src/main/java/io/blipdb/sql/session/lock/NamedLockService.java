@@ -7,7 +7,6 @@ import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Runnables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -362,12 +361,8 @@ public final class NamedLockService implements AutoCloseable {
         });
     }
 
-    /** Before version 4, the row of an evicted member does not tell whether a router may still take it over. */
     private boolean isObsolete(Transaction transaction, String name, LockRecord lock) {
-        return !claims.containsKey(name)
-                && (needsLocalClaim(transaction, lock)
-                        || (transactionManager.getClusterVersion() >= VersionRange.VERSION_4
-                                && !isValid(transaction, lock)));
+        return !claims.containsKey(name) && (needsLocalClaim(transaction, lock) || !isValid(transaction, lock));
     }
 
     private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {

@@ -4,7 +4,6 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
@@ -19,7 +18,6 @@ import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,12 +68,11 @@ public final class TableLocks {
     }
 
     /**
-     * Acquires all of {@code requestedUses} in one transaction, which rules out deadlocks. Returns false after
+     * Acquires all of {@code uses} in one transaction, which rules out deadlocks. Returns false after
      * {@code timeout}.
      */
-    public boolean acquireLocks(List<TableUse> requestedUses, Duration timeout, Consumer<Duration> sleeper) {
-        List<TableUse> uses = toEffectiveUses(requestedUses);
-        lockedUses = Set.copyOf(requestedUses);
+    public boolean acquireLocks(List<TableUse> uses, Duration timeout, Consumer<Duration> sleeper) {
+        lockedUses = Set.copyOf(uses);
         hasOnlyLocalLocks = uses.isEmpty();
         if (hasOnlyLocalLocks) {
             return true;
@@ -143,8 +140,7 @@ public final class TableLocks {
 
     /** Releases the old names of a rename, or the new names if it has failed. */
     public void releaseUnusedNames() {
-        rows.retainLocks(
-                toEffectiveUses(lockedUses).stream().map(this::getRowName).collect(toImmutableSet()));
+        rows.retainLocks(lockedUses.stream().map(this::getRowName).collect(toImmutableSet()));
     }
 
     /** As in MySQL, the name of a dropped table stays locked like a related table, and all locks end with the last named table. */
@@ -155,14 +151,6 @@ public final class TableLocks {
         if (lockedUses.stream().allMatch(TableUse::isCascade)) {
             abandonLocks();
         }
-    }
-
-    /** READ takes an exclusive lock until every member honours shared ones. */
-    private List<TableUse> toEffectiveUses(Collection<TableUse> requestedUses) {
-        boolean hasSharedLocks = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
-        return requestedUses.stream()
-                .map(use -> new TableUse(use.table(), use.exclusive() || !hasSharedLocks, use.isCascade()))
-                .toList();
     }
 
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */

@@ -7,7 +7,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.group.VersionRange;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.changestream.BinaryLog;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
@@ -80,19 +79,9 @@ public final class GlobalVariables {
 
     /** Executes the {@code assignments} of one statement, blocking for its commit. */
     public void assignValues(List<Assignment> assignments) {
-        boolean isClusterWide = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
         Map<String, Optional<String>> texts = new LinkedHashMap<>();
         for (Assignment assignment : assignments) {
-            if (assignment.persists() && !isClusterWide) {
-                throw SqlException.unsupported("SET PERSIST before every member is upgraded");
-            }
-            if (assignment.variable() == SystemVariable.LOG_BIN && !isClusterWide) {
-                throw SqlException.unsupported("the binary log before every member is upgraded");
-            }
-            if (!isClusterWide && stopsWrites(assignment)) {
-                throw SqlException.unsupported(assignment.variable().getName() + " before every member is upgraded");
-            }
-            if (isClusterWide && (assignment.persists() || !NODE_VARIABLES.contains(assignment.variable()))) {
+            if (assignment.persists() || !NODE_VARIABLES.contains(assignment.variable())) {
                 addTexts(assignment, texts);
             }
         }
@@ -100,13 +89,8 @@ public final class GlobalVariables {
             storeTexts(_ -> texts);
         }
         for (Assignment assignment : assignments) {
-            if (!isClusterWide
-                    || (NODE_VARIABLES.contains(assignment.variable())
-                            && !(assignment.persists() && assignment.isReset()))) {
+            if (NODE_VARIABLES.contains(assignment.variable()) && !(assignment.persists() && assignment.isReset())) {
                 assignOnNode(assignment);
-            } else if (assignment.isReset() && !assignment.persists()) {
-                // A value that was set on this node alone, during an upgrade, is not in the catalog.
-                resetOnNode(assignment.variable());
             }
         }
     }
@@ -121,22 +105,7 @@ public final class GlobalVariables {
                 _ -> Optional.empty()));
     }
 
-    private static boolean stopsWrites(Assignment assignment) {
-        SystemVariables scratch = SystemVariables.createGlobalScope();
-        scratch.setValue(assignment.variable(), assignment.value());
-        return scratch.isEnabled(SystemVariable.READ_ONLY) || scratch.isEnabled(SystemVariable.SUPER_READ_ONLY);
-    }
-
-    private synchronized void resetOnNode(SystemVariable variable) {
-        if (initialValues.containsKey(variable) && !appliedTexts.containsKey(variable.getName())) {
-            values.setValue(variable, initialValues.get(variable));
-        }
-    }
-
     private synchronized void assignOnNode(Assignment assignment) {
-        if (!NODE_VARIABLES.contains(assignment.variable())) {
-            initialValues.putIfAbsent(assignment.variable(), values.getValue(assignment.variable()));
-        }
         values.setValue(assignment.variable(), assignment.value());
     }
 

@@ -37,7 +37,6 @@ class AutoIncrementTest {
     private final List<TestConnection> connections = new ArrayList<>();
     private final List<TestConnection> nodes = new ArrayList<>();
     private final AtomicInteger reservationCount = new AtomicInteger();
-    private volatile boolean hasReachedVersion3 = true;
 
     @BeforeEach
     void startNodes() {
@@ -154,27 +153,6 @@ class AutoIncrementTest {
         assertThat(insertRows(nodes.getFirst(), 1) + 1).isEqualTo(insertRows(nodes.getFirst(), 1));
     }
 
-    @Test
-    void explicitIdOfAnotherNodeIsNotReplacedBeforeClusterVersion3() {
-        hasReachedVersion3 = false;
-        insertRows(nodes.getFirst(), 40);
-        nodes.getLast().execute("INSERT INTO t VALUES (41, 1)");
-
-        nodes.getFirst().execute("REPLACE INTO t (n) VALUES (2)");
-
-        assertThat(nodes.getFirst().query("SELECT n FROM t WHERE id > 40")).containsExactly("1", "2");
-    }
-
-    @Test
-    void idsAfterTheUpgradeAreAboveAllThatWereCommittedBeforeIt() {
-        hasReachedVersion3 = false;
-        insertRows(nodes.getFirst(), 40);
-        long highestId = insertRows(nodes.getLast(), 100) + 99;
-        hasReachedVersion3 = true;
-
-        assertThat(insertRows(nodes.getFirst(), 1)).isGreaterThan(highestId);
-    }
-
     private void shareTable() {
         for (int index = 0; index < 60; index++) {
             insertRows(nodes.get(index % MEMBER_COUNT), 1);
@@ -192,7 +170,6 @@ class AutoIncrementTest {
         InvocationHandler handler = (_, method, arguments) -> switch (method.getName()) {
             case "getLocalMemberId" -> memberId;
             case "isMemberInView" -> true;
-            case "hasReachedVersion3" -> hasReachedVersion3;
             default -> {
                 reservationCount.addAndGet(method.getName().equals("executeBlocking") ? 1 : 0);
                 yield method.invoke(database.getTransactionManager(), arguments);

@@ -104,25 +104,20 @@ public final class AutoIncrementSequence {
 
     private @Nullable ValueBlock deliverValues(ValueClaim claim, long maxValue) {
         claim.isDelivered = claim.values != null;
-        if (claim.isDelivered && reservations.needsRefresh(getToken(), minimum)) {
+        if (claim.isDelivered && reservations.needsRefresh(token, minimum)) {
             reserveValues(maxValue);
         }
         return claim.values;
     }
 
     private boolean serveClaim(ValueClaim claim) {
-        ValueBlock values = reservations.findValues(getToken(), minimum, claim.valueCount);
+        ValueBlock values = reservations.findValues(token, minimum, claim.valueCount);
         if (values != null) {
             minimum = values.end();
         }
         claim.values = values == null && reservations.end() == UnsignedLongs.MAX_VALUE ? ValueBlock.EMPTY : values;
         claim.isDelivered = false;
         return claim.values != null;
-    }
-
-    /** Values that were reserved while no highest value was recorded may be below committed ones, and are given up. */
-    private long getToken() {
-        return source.recordsHighestValue() ? token : ~token;
     }
 
     private void recordValueCount(long valueCount) {
@@ -138,8 +133,8 @@ public final class AutoIncrementSequence {
         if (pendingReservation.isDone()) {
             long valueCount =
                     waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
-            var request = new Reservations.Request(
-                    getToken(), minimum, waitingClaims.size(), valueCount, chunkSize, maxValue);
+            var request =
+                    new Reservations.Request(token, minimum, waitingClaims.size(), valueCount, chunkSize, maxValue);
             chunkSize = Math.round(meanValueCount);
             pendingReservation = source.reserveValues(request).whenComplete((result, _) -> endReservation(result));
         }

@@ -14,11 +14,6 @@ public interface SequenceSource {
     /** Returns at least the highest value that {@code transaction} or a commit in its snapshot has stored, or 0. */
     long readHighestValue(Transaction transaction);
 
-    /** Returns whether {@link #raiseHighestValue} has an effect. Once true, it stays so. */
-    default boolean recordsHighestValue() {
-        return true;
-    }
-
     /** Makes the commit of {@code transaction} raise the highest value to at least {@code value}. */
     void raiseHighestValue(Transaction transaction, long value);
 }

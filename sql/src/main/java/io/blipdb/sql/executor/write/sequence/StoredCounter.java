@@ -44,17 +44,9 @@ public final class StoredCounter implements SequenceSource {
         return transaction.getMaximum(highestValueKey);
     }
 
-    /** Before cluster version 3 values are unique, but not ordered across nodes. */
-    @Override
-    public boolean recordsHighestValue() {
-        return manager.hasReachedVersion3();
-    }
-
     @Override
     public void raiseHighestValue(Transaction transaction, long value) {
-        if (recordsHighestValue()) {
-            transaction.raiseMaximum(highestValueKey, value);
-        }
+        transaction.raiseMaximum(highestValueKey, value);
     }
 
     private Reservations commitReservation(Reservations.Request request) {
