@@ -27,6 +27,9 @@ public record VersionRange(int oldest, int newest) {
     /** The only version at which a node of this release serves clients. */
     public static final int CURRENT_VERSION = VERSION_5;
 
+    /** A peer must support this version or a later one. Data of earlier versions opens only after a stop of all members. */
+    public static final int OLDEST_PEER_VERSION = VERSION_4;
+
     /** The versions of this release. */
     public static final VersionRange SUPPORTED = new VersionRange(VERSION_1, CURRENT_VERSION);
 

@@ -33,6 +33,10 @@ final class BarrierProbe {
             });
         }
         return new Heartbeat(
-                isPrimary, isDraining, lastDurationNanos, nowNanos - startNanos, System.nanoTime() - START_NANOS);
+                isPrimary,
+                isDraining || channels.isAwaitingUpgrade(),
+                lastDurationNanos,
+                nowNanos - startNanos,
+                System.nanoTime() - START_NANOS);
     }
 }

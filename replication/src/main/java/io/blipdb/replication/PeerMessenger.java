@@ -5,7 +5,7 @@ import java.util.function.BiConsumer;
 
 /** Carries an upper layer's small messages between members. They may be lost, duplicated or reordered. Thread-safe. */
 public interface PeerMessenger {
-    /** Returns the other members of the view, or none while the cluster version has no such messages. */
+    /** Returns the other members of the view. */
     List<Integer> getPeerIds();
 
     void sendMessage(int memberId, byte[] payload);

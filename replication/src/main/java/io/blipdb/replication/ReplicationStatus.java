@@ -29,6 +29,8 @@ public record ReplicationStatus(
         RECEIVING_FULL_COPY,
         /** Applying what it missed, before it enters the primary component. */
         CATCHING_UP,
+        /** Votes and applies under an earlier cluster version, until the view holds only upgraded members. */
+        AWAITING_UPGRADE,
         SYNCED,
         /** Closed, or stopped after a storage failure or a divergence. */
         STOPPED

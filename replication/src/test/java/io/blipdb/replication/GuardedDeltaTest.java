@@ -8,7 +8,6 @@ import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.testing.ClusterFixture;
 import java.util.Arrays;
@@ -113,23 +112,6 @@ class GuardedDeltaTest extends ClusterFixture {
 
         assertConflicts(buyer);
         assertCommits(subtractOn(0, 1));
-        cluster.assertReplicasAreIdentical();
-    }
-
-    @Test
-    void clusterVersionThreeCommitsDeltasOnGrownRows() {
-        cluster.changeClusterVersion(VersionRange.VERSION_3);
-        insertRows(2, 3);
-        List<Transaction> buyers = List.of(subtractOn(0, 1), subtractOn(2, 2));
-        for (Transaction buyer : buyers) {
-            IntStream.of(2, 3).forEach(id -> buyer.addDelta(createKey(id), createRow(-1), FIRST_COLUMN));
-        }
-        IntStream.of(1, 2, 3).forEach(id -> growRow(id, 100_000));
-
-        buyers.stream().map(Transaction::commit).toList().forEach(cluster::awaitSuccess);
-
-        assertThat(IntStream.of(1, 2, 3).mapToObj(id -> cluster.readValue(1, id)))
-                .containsExactly(7L, 8L, 8L);
         cluster.assertReplicasAreIdentical();
     }
 

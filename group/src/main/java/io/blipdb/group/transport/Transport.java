@@ -19,7 +19,7 @@ public interface Transport {
     /** Sets the members to dial. An entry for the local member is ignored. */
     void setPeers(List<PeerAddress> peers);
 
-    /** Refuses new connections with releases that do not support {@code clusterVersion} or a later version. */
+    /** Refuses connections with releases that do not support {@code clusterVersion} or a later version. */
     void requireClusterVersion(int clusterVersion);
 
     /**

@@ -205,7 +205,7 @@ public final class Applier {
     }
 
     public void onTick(Listener listener) {
-        if (appliedState.isPrimary()) {
+        if (appliedState.isInPrimaryComponent()) {
             locks.onTick(appliedState.getAppliedSeqno());
         }
         advanceStaging(listener);

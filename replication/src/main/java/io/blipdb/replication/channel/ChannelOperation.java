@@ -7,7 +7,7 @@ import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.Set;
 
-/** A message in the total order that changes the {@link ChannelRegistry}. It needs cluster version 3. */
+/** A message in the total order that changes the {@link ChannelRegistry}. */
 public sealed interface ChannelOperation {
     /** The first byte of the message, which no writeset has. */
     int MESSAGE_TYPE = 0x20;

@@ -5,7 +5,6 @@ import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
-import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.channel.ChannelOperation.Advertise;
 import io.blipdb.replication.channel.ChannelOperation.Expire;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
@@ -83,6 +82,11 @@ public final class ChannelService {
         return barrier.apply(executor);
     }
 
+    /** Returns whether the cluster has an earlier version than this release, so that routers must send no session here. */
+    public boolean isAwaitingUpgrade() {
+        return clusterVersion.getAsInt() < VersionRange.CURRENT_VERSION;
+    }
+
     /** Sets the address that this node publishes once the cluster has had a router. */
     public void setLocalAddress(String host, int port) {
         localAddress = new Advertise(group.getLocalMemberId(), host, port);
@@ -138,10 +142,6 @@ public final class ChannelService {
     }
 
     private <T> CompletableFuture<T> orderOperation(ChannelOperation operation, Function<ChannelRegistry, T> reader) {
-        if (clusterVersion.getAsInt() < VersionRange.VERSION_3) {
-            return CompletableFuture.failedFuture(new TransactionException(
-                    TransactionException.Reason.NOT_PRIMARY, "Routers need cluster version 3; upgrade every member"));
-        }
         var request = new Request(new CompletableFuture<>());
         // Registered before the broadcast, so that the reader runs on the apply thread.
         CompletableFuture<T> result = request.applied().thenApply(reader);

@@ -2,7 +2,6 @@ package io.blipdb.replication.node;
 
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.apply.Applier;
 import java.util.List;
@@ -23,9 +22,6 @@ final class GroupPeerMessenger implements PeerMessenger {
 
     @Override
     public List<Integer> getPeerIds() {
-        if (applier.getAppliedState().getClusterVersion() < VersionRange.VERSION_3) {
-            return List.of();
-        }
         return applier.getViewMemberIds().stream()
                 .filter(memberId -> memberId != group.getLocalMemberId())
                 .toList();

@@ -187,8 +187,10 @@ record ReplicaTransactionManager(
         if (fullCopies.isReceiving()) {
             return ReplicationStatus.State.RECEIVING_FULL_COPY;
         }
-        if (services.appliedState().isPrimary()) {
-            return ReplicationStatus.State.SYNCED;
+        if (services.appliedState().isInPrimaryComponent()) {
+            return services.appliedState().hasCurrentVersion()
+                    ? ReplicationStatus.State.SYNCED
+                    : ReplicationStatus.State.AWAITING_UPGRADE;
         }
         boolean behind =
                 group.getStatus().committedSeqno() > services.appliedState().getAppliedSeqno();

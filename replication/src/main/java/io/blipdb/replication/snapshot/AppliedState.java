@@ -70,13 +70,34 @@ public final class AppliedState implements AutoCloseable {
         primaryLossCount++;
     }
 
+    /** Returns whether transactions can run: the node is in the primary component, and does not await an upgrade. */
     public boolean isPrimary() {
+        return primary && hasCurrentVersion();
+    }
+
+    public boolean isServing() {
+        return isPrimary();
+    }
+
+    /** Returns whether the node is in the primary component, at whatever cluster version. */
+    public boolean isInPrimaryComponent() {
         return primary;
     }
 
-    /** Returns whether the node is in the primary component, and the cluster has the version of this release. */
-    public boolean isServing() {
-        return primary && getClusterVersion() == VersionRange.CURRENT_VERSION;
+    /** Below the version of this release the node votes and applies, but runs no transaction. */
+    public boolean hasCurrentVersion() {
+        return getClusterVersion() == VersionRange.CURRENT_VERSION;
+    }
+
+    /** Returns the failure of a transaction while {@link #isPrimary} is false. */
+    public TransactionException createRefusal() {
+        return hasCurrentVersion()
+                ? createNotPrimaryException()
+                : new TransactionException(
+                        TransactionException.Reason.NOT_PRIMARY,
+                        ("The node is upgraded, but the cluster still has version %d; it serves clients once all members"
+                                        + " of the earlier release are stopped")
+                                .formatted(getClusterVersion()));
     }
 
     /** Returns a future that completes on {@code executor} once {@code seqno} is applied, or is already complete. */
@@ -90,8 +111,8 @@ public final class AppliedState implements AutoCloseable {
 
     /** Completes {@code waiters} once {@code seqno} is applied, through {@code completions} if it already is. */
     public synchronized void awaitSeqno(long seqno, List<Waiter> waiters, CompletionBatch completions) {
-        if (!primary) {
-            completions.addCompletions(waiters, createNotPrimaryException());
+        if (!isPrimary()) {
+            completions.addCompletions(waiters, createRefusal());
         } else if (seqno <= latest.getSeqno()) {
             completions.addCompletions(waiters, null);
         } else {

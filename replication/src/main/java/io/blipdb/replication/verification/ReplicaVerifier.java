@@ -54,7 +54,7 @@ public final class ReplicaVerifier {
 
     public void onMarker(Delivery.Message marker) {
         // Nobody waits for a marker that a joining node replays.
-        if (appliedState.isPrimary()) {
+        if (appliedState.isInPrimaryComponent()) {
             SharedSnapshot snapshot = appliedState.acquireSnapshot();
             checksumsBySeqno.put(
                     marker.seqno(), CompletableFuture.supplyAsync(() -> computeChecksum(snapshot), workerExecutor));

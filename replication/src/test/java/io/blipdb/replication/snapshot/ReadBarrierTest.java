@@ -44,7 +44,7 @@ class ReadBarrierTest {
 
     private static AppliedState createPrimaryState() {
         var state = new AppliedState(
-                new SharedSnapshot(new MemoryStore().createSnapshot(), 0, 0, VersionRange.VERSION_3),
+                new SharedSnapshot(new MemoryStore().createSnapshot(), 0, 0, VersionRange.CURRENT_VERSION),
                 new Certifier(new Rows(), 1 << 20).getWindow());
         try (var completions = new CompletionBatch()) {
             state.setPrimary(true, completions);

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
+import io.blipdb.replication.ReplicationStatus;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.testing.ClusterFixture;
@@ -69,6 +71,22 @@ class VersionChangeTest extends ClusterFixture {
         assertThat(cluster.readValue(1, 1)).isEqualTo(11);
         cluster.setInView(OLD_NODE_ID, true);
         cluster.assertReplicasAreIdentical();
+    }
+
+    @Test
+    void upgradedMemberAppliesButRunsNoTransactionUntilItsVersionStarts() {
+        Transaction transaction = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
+
+        assertThat(cluster.awaitFailure(transaction.beginStatement())).isEqualTo(Reason.NOT_PRIMARY);
+        assertThat(cluster.getNode(0).getStatus().state()).isEqualTo(ReplicationStatus.State.AWAITING_UPGRADE);
+        assertThat(cluster.getNode(0).getCore().getChannels().isAwaitingUpgrade())
+                .isTrue();
+        cluster.assertReplicasAreIdentical();
+
+        cluster.changeClusterVersion(VersionRange.CURRENT_VERSION);
+
+        assertThat(cluster.getNode(0).getStatus().isReady()).isTrue();
+        assertThat(cluster.readValue(0, 1)).isEqualTo(10);
     }
 
     @Test

@@ -114,8 +114,7 @@ public final class NodeMonitor implements Closeable {
 
     private void trackBlips(Observation observation, RequestStatistics requests, long nowMillis) {
         NodeStatus status = observation.toStatus();
-        // A node that is stopping is not in a blip.
-        List<Symptom> symptoms = observation.isDraining()
+        List<Symptom> symptoms = observation.isInMaintenance()
                 ? List.of()
                 : symptomDetector.findSymptoms(status, observation.group().pendingBytes() > 0, nowMillis);
         for (Blip.Report report : blipTracker.trackSample(status, symptoms, requests, nowMillis)) {

@@ -3,11 +3,13 @@ package io.blipdb.server.monitor;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkState;
 import io.blipdb.group.transport.Topology;
 import io.blipdb.replication.ReplicationStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The state of a node's layers at one moment. */
 public record Observation(
@@ -22,6 +24,11 @@ public record Observation(
 
     boolean isReady() {
         return replication.isReady() && !isDraining;
+    }
+
+    /** Returns whether the node refuses clients because of an operator's procedure, which is no blip. */
+    boolean isInMaintenance() {
+        return isDraining || replication.state() == ReplicationStatus.State.AWAITING_UPGRADE;
     }
 
     long getCounter(String name) {
@@ -62,9 +69,24 @@ public record Observation(
                         .formatted(
                                 getCounter("snapshot_received_bytes") >> 20, getCounter("snapshot_total_bytes") >> 20);
             case CATCHING_UP -> group.waitingReason().isEmpty() ? "catching up" : group.waitingReason();
+            case AWAITING_UPGRADE -> describeUpgrade();
             case STOPPED -> "stopped";
             case NON_PRIMARY, SYNCED -> group.waitingReason();
         };
+    }
+
+    private String describeUpgrade() {
+        String names = group.listAllMembers().stream()
+                .filter(status ->
+                        group.view().memberIds().contains(status.member().id())
+                                && status.supportedVersions().newest() < VersionRange.CURRENT_VERSION)
+                .map(status -> status.member().name())
+                .collect(Collectors.joining(", "));
+        return "upgraded and caught up at cluster version %d; serves clients at version %d, which starts %s"
+                .formatted(
+                        group.clusterVersion(),
+                        VersionRange.CURRENT_VERSION,
+                        names.isEmpty() ? "now" : "once these members of an earlier release are stopped: " + names);
     }
 
     private NodeStatus.MemberState describeMember(MemberStatus status) {

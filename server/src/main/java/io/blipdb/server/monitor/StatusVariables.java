@@ -58,7 +58,7 @@ public final class StatusVariables {
                 : observation.replication().state()) {
             case NON_PRIMARY, STOPPED -> new GaleraState(0, "Initialized");
             case RECEIVING_FULL_COPY -> new GaleraState(1, "Joining");
-            case CATCHING_UP -> new GaleraState(3, "Joined");
+            case CATCHING_UP, AWAITING_UPGRADE -> new GaleraState(3, "Joined");
             case SYNCED -> new GaleraState(4, "Synced");
         };
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
@@ -83,9 +85,7 @@ final class Failures {
     }
 
     static SqlException createNotPrimaryError() {
-        return new SqlException(
-                ErrorCode.UNKNOWN_COM_ERROR,
-                "WSREP has not yet prepared node for application use: the node is outside the primary component");
+        return toSqlException(AppliedState.createNotPrimaryException());
     }
 
     static SqlException toSqlException(Throwable failure) {
@@ -109,7 +109,11 @@ final class Failures {
             case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
             case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
             case LOCK_TABLE_FULL -> new SqlException(ErrorCode.LOCK_TABLE_FULL);
-            case NOT_PRIMARY -> createNotPrimaryError();
+            case NOT_PRIMARY ->
+                new SqlException(
+                        ErrorCode.UNKNOWN_COM_ERROR,
+                        "WSREP has not yet prepared node for application use: "
+                                + message.substring(0, 1).toLowerCase(Locale.ROOT) + message.substring(1));
             case DISK_FULL -> SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, message);
             case TOO_LARGE -> SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, message);
             case OUTCOME_UNKNOWN -> throw new IllegalArgumentException("An unknown commit outcome has no error code");

@@ -1,5 +1,6 @@
 package io.blipdb.group.transport.tcp;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.Transport;
 import io.blipdb.group.transport.repair.ConnectionRepair;
 import io.netty.buffer.ByteBuf;
@@ -23,17 +24,17 @@ final class Connection {
 
     private final Channel channel;
     private final String peerSubject;
-    private final long remoteProcessId;
+    private final Handshake handshake;
     private final ConnectionRepair repair;
     private @Nullable ByteBuf buffer;
     private long unflushedBytes;
     private long retransmissionCount;
     private int silentTickCount;
 
-    Connection(Channel channel, String peerSubject, long remoteProcessId, ConnectionRepair repair) {
+    Connection(Channel channel, String peerSubject, Handshake handshake, ConnectionRepair repair) {
         this.peerSubject = peerSubject;
         this.channel = channel;
-        this.remoteProcessId = remoteProcessId;
+        this.handshake = handshake;
         this.repair = repair;
         channel.config().setAllocator(ResidentBufferPool.getAllocator());
         // Above the water mark TLS stops encrypting, which would leave the repair nothing to send.
@@ -45,7 +46,11 @@ final class Connection {
     }
 
     long getRemoteProcessId() {
-        return remoteProcessId;
+        return handshake.processId();
+    }
+
+    VersionRange getRemoteVersions() {
+        return handshake.versions();
     }
 
     String getPeerSubject() {

@@ -64,9 +64,17 @@ record Handshake(
 
     /** Returns why the sender cannot be in one cluster with a node that runs {@code localVersions}, or an empty string. */
     String findVersionMismatch(VersionRange localVersions) {
-        return versions.overlapsRange(localVersions)
-                ? ""
-                : "member id %d supports cluster version %s, and member id %d needs %s; upgrade the earlier release"
-                        .formatted(senderId, versions, receiverId, localVersions);
+        if (versions.overlapsRange(localVersions)) {
+            return "";
+        }
+        return "member id %d supports cluster version %s, and member id %d needs %s; upgrade the earlier release%s"
+                .formatted(
+                        senderId,
+                        versions,
+                        receiverId,
+                        localVersions,
+                        versions.newest() < VersionRange.OLDEST_PEER_VERSION
+                                ? " on all members at once, since a rolling upgrade needs release 0.3.0"
+                                : "");
     }
 }

@@ -96,7 +96,13 @@ final class PeerLink {
     }
 
     void onTick(long nowNanos, int idleTickCount) {
-        connections.forEach(connection -> connection.onTick(idleTickCount));
+        for (Connection connection : connections) {
+            connection.onTick(idleTickCount);
+            if (!connection.getRemoteVersions().overlapsRange(context.versions().get())) {
+                // The cluster version has risen. The next handshake tells the peer why it is refused.
+                connection.close();
+            }
+        }
         removeUnusedConnections();
         if (trafficClass == TrafficClass.CONTROL) {
             connections.forEach(Connection::checkRetransmissions);
@@ -133,7 +139,7 @@ final class PeerLink {
         Connection connection = new Connection(
                 channel,
                 subject,
-                handshake.processId(),
+                handshake,
                 context.repairSocket().startRepair(channel, this::getRemotePort, handshake.repairToken()));
         if (trafficClass == TrafficClass.CONTROL && channel.isOpen()) {
             SocketBackend.limitUnsentBytes(channel.config(), MAX_UNSENT_CONTROL_BYTES);

@@ -20,6 +20,14 @@ class HandshakeTest {
     }
 
     @Test
+    void peerOfRelease020IsToldThatAllMembersMustStop() {
+        var localVersions = new VersionRange(VersionRange.OLDEST_PEER_VERSION, VersionRange.CURRENT_VERSION);
+
+        assertThat(Handshake.decode(encodeHandshake(new VersionRange(3, 3))).findVersionMismatch(localVersions))
+                .contains("on all members at once", "needs release 0.3.0");
+    }
+
+    @Test
     void laterReleaseThatStillSupportsTheLocalVersionIsAccepted() {
         ByteBuffer packet = encodeHandshake(new VersionRange(VersionRange.SUPPORTED.newest(), 9));
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Savepoint;
@@ -397,9 +396,7 @@ public final class SessionTransaction {
             target.setLockOwner(lockOwnerId, moveCount);
             target.setCopy(isCopy);
         }
-        if (transactionManager.getClusterVersion() >= VersionRange.VERSION_4) {
-            target.setLockStream(channelId, streamId);
-        }
+        target.setLockStream(channelId, streamId);
     }
 
     public void confirmSnapshot() {
