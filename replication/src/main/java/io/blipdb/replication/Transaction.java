@@ -137,6 +137,18 @@ public interface Transaction extends AutoCloseable {
     /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
 
+    /** Moves the explicit locks of all transactions to other keyspaces, in which no lock may conflict with them. */
+    CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId);
+
+    /** Returns whether the transaction holds an explicit lock in {@code keyspaceId}. */
+    boolean holdsLockInKeyspace(int keyspaceId);
+
+    /**
+     * A statement that changes of its {@link #requireUnchanged catalog records} keep restarting locks those records. This
+     * releases such locks in the background, before the statement waits for something that the lock table does not know.
+     */
+    void releaseDefinitionLocks();
+
     /**
      * Maps keyspaces of the current statement to those from which their keys were copied. The statement waits for the
      * locks that other transactions hold on its keys there.
@@ -149,7 +161,10 @@ public interface Transaction extends AutoCloseable {
      */
     void setExcludesReferences(boolean excludesReferences);
 
-    /** Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. */
+    /**
+     * Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. All locks of the statement
+     * are then explicit and take one request, and their loss fails the transaction.
+     */
     void lockKeyspace(int keyspaceId, LockMode mode);
 
     /**

@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+import com.google.common.collect.SetMultimap;
 import io.blipdb.group.VersionRange;
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +90,9 @@ public interface TransactionManager {
 
     /** Returns at most {@code maxCount} of the cluster's lock waits, as of this node's applied seqno. */
     List<LockWait> listLockWaits(int maxCount);
+
+    /** Returns the ids of the transactions of all nodes that hold explicit locks, by keyspace id. It visits every lock. */
+    SetMultimap<Integer, Long> getLockHolderIdsByKeyspace();
 
     /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as of the applied seqno. */
     boolean hasEarlierLockHolder(long ownerId, int attempt);

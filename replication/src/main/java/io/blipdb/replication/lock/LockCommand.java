@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import java.util.Map;
 import io.blipdb.replication.certification.Access;
 import java.util.List;
 
@@ -65,6 +66,10 @@ sealed interface LockCommand {
 
     /** Releases all locks of the transaction, and cancels its wait. */
     record Release(long transactionId, long requestId) implements Request {}
+
+    /** Moves the granted locks of all transactions to other keyspaces, in which no lock may conflict with them. */
+    record ReplaceKeyspaces(long transactionId, long requestId, Map<Integer, Integer> newIdsByOldId)
+            implements Request {}
 
     record CancelWait(long transactionId) implements LockCommand {}
 

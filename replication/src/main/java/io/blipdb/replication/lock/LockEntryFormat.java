@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.Map;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.codec.BinaryReader;
@@ -20,6 +22,7 @@ public final class LockEntryFormat {
     private static final int RELEASE = 3;
     private static final int CANCEL_WAIT = 4;
     private static final int REVOKE = 5;
+    private static final int REPLACE_KEYSPACES = 6;
     private static final int EXPIRE = 7;
 
     /** An {@link Acquire} that is followed by its provisional locks. */
@@ -70,6 +73,12 @@ public final class LockEntryFormat {
             case TakeOver request ->
                 request.identity().writeTo(writer.writeByte(TAKE_OVER).writeVarint(request.requestId()));
             case Release request -> writer.writeByte(RELEASE).writeVarint(request.requestId());
+            case LockCommand.ReplaceKeyspaces request ->
+                writer.writeByte(REPLACE_KEYSPACES)
+                        .writeVarint(request.requestId())
+                        .writeList(
+                                request.newIdsByOldId().entrySet(),
+                                ids -> writer.writeVarint(ids.getKey()).writeVarint(ids.getValue()));
             case LockCommand.Expire expiry -> writer.writeByte(EXPIRE).writeVarint(expiry.grantSeqno());
             case CancelWait _ -> writer.writeByte(CANCEL_WAIT);
             case Revoke revocation ->
@@ -111,6 +120,12 @@ public final class LockEntryFormat {
                         readLocks(reader));
             case TAKE_OVER -> new TakeOver(transactionId, reader.readVarint(), OwnerIdentity.readFrom(reader));
             case RELEASE -> new Release(transactionId, reader.readVarint());
+            case REPLACE_KEYSPACES ->
+                new LockCommand.ReplaceKeyspaces(
+                        transactionId,
+                        reader.readVarint(),
+                        ImmutableMap.copyOf(
+                                reader.readList(() -> Map.entry(reader.readVarintAsInt(), reader.readVarintAsInt()))));
             case EXPIRE -> new LockCommand.Expire(transactionId, reader.readVarint());
             case CANCEL_WAIT -> new CancelWait(transactionId);
             case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readBoolean());

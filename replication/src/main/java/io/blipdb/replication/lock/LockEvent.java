@@ -15,6 +15,9 @@ sealed interface LockEvent {
     /** Ends a {@link LockCommand.TryAcquire} that would have got more locks if the table had room. */
     record TableFull(long transactionId, long requestId) implements LockEvent {}
 
+    /** Ends a {@link LockCommand.TryAcquire} at a free row under a table lock, for which {@code markerWait} waits. */
+    record TableLocked(long transactionId, long requestId, Access markerWait) implements LockEvent {}
+
     record Deadlocked(long transactionId, long requestId, Access lock) implements LockEvent {}
 
     /** Another node has cancelled its wait. */

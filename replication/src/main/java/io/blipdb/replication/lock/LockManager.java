@@ -1,5 +1,8 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.Keys;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Multiset;
 import io.blipdb.group.BroadcastFailure;
@@ -231,9 +234,35 @@ public final class LockManager {
         return table.hasConflictingHolder(owner.id, access);
     }
 
-    /** Returns whether {@code key} is unavailable because of a table lock that another transaction holds or awaits. */
-    public boolean hasBlockingTableLock(LockOwner owner, Access key) {
-        return table.hasBlockingTableLock(owner.id, key);
+    /** Returns whether {@code owner} holds an explicit lock in {@code keyspaceId}. */
+    public boolean holdsLockInKeyspace(LockOwner owner, int keyspaceId) {
+        return owner.hasSentCommand
+                && table.hasHolder(
+                        owner.id,
+                        holder -> holder.grantedLocks.reversed().stream()
+                                .anyMatch(lock -> Keys.getKeyspaceId(lock.access.key()) == keyspaceId));
+    }
+
+    /** See {@link io.blipdb.replication.TransactionManager#getLockHolderIdsByKeyspace}. */
+    public SetMultimap<Integer, Long> getHolderIdsByKeyspace() {
+        return table.readTable(current -> {
+            SetMultimap<Integer, Long> holderIds = HashMultimap.create();
+            for (LockHolder holder : current.getHolders()) {
+                holder.grantedLocks.forEach(
+                        lock -> holderIds.put(Keys.getKeyspaceId(lock.access.key()), holder.transactionId));
+            }
+            return holderIds;
+        });
+    }
+
+    /** See {@link LockCommand.ReplaceKeyspaces}. */
+    public CompletableFuture<@Nullable Void> replaceKeyspaces(LockOwner owner, Map<Integer, Integer> newIdsByOldId) {
+        return sendRequest(
+                owner,
+                List.of(),
+                id -> new LockCommand.ReplaceKeyspaces(owner.id, id, newIdsByOldId),
+                LockPurpose.INSTANT,
+                Long.MAX_VALUE);
     }
 
     public boolean mayHaveLockInKeyspace(int keyspaceId) {

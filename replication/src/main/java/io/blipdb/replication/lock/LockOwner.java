@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ public final class LockOwner {
     volatile boolean isCopy;
     volatile boolean holdsPromisedLocks;
     volatile @Nullable TransactionException lockLoss;
+    volatile @Nullable Access markerWait;
 
     public LockOwner(long id, Executor executor) {
         this.id = id;
@@ -114,6 +116,11 @@ public final class LockOwner {
     /** Returns whether it was granted a lock for {@link LockPurpose#EXCLUSION}. */
     public boolean holdsPromisedLocks() {
         return holdsPromisedLocks;
+    }
+
+    /** Returns the lock that waits for the table lock which has ended its latest request, or null. */
+    public @Nullable Access findMarkerWait() {
+        return markerWait;
     }
 
     /** Returns the failure of a transaction from which such a lock was taken, or null. */

@@ -184,6 +184,13 @@ final class LockRequests {
                         owner,
                         refusal.requestId(),
                         new TransactionException(Reason.LOCK_TABLE_FULL, "The lock table is full"));
+            case LockEvent.TableLocked refusal -> {
+                Wait wait = owner.wait;
+                if (wait != null && wait.requestId == refusal.requestId()) {
+                    owner.markerWait = refusal.markerWait();
+                    answerRequest(owner, refusal.requestId(), null);
+                }
+            }
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
             case LockEvent.LocksLost loss -> handleLockLoss(owner, loss.awaitedLock());
         }
@@ -294,6 +301,7 @@ final class LockRequests {
         wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.isSingleStatement();
         wait.isAnswered = false;
         wait.failure = null;
+        owner.markerWait = null;
         sendCommand(owner, request);
     }
 

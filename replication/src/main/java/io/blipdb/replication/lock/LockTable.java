@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
@@ -52,6 +53,7 @@ final class LockTable {
     private final HolderMap holdersByOwnerId = new HolderMap();
 
     private final LockQueues queues;
+    private final TableLockWaits tableLockWaits;
 
     /** The awaited locks behind those that the current change has removed. */
     private final NavigableSet<Lock> grantCandidates = new TreeSet<>(Lock.QUEUE_ORDER);
@@ -63,6 +65,7 @@ final class LockTable {
 
     LockTable(int bucketCount, Listener listener) {
         this.queues = new LockQueues(bucketCount);
+        this.tableLockWaits = new TableLockWaits(queues);
         this.listener = listener;
     }
 
@@ -125,7 +128,8 @@ final class LockTable {
 
     /**
      * Like {@link #hasConflict} with waiters, for a request that cannot wait. A scan that awaits its
-     * range counts only up to the first lock that blocks it, where InnoDB would have stopped. Preemptible locks do not count.
+     * range counts only up to the first lock that blocks it, where InnoDB would have stopped. Preemptible locks do not count,
+     * nor do table locks; see {@link TableLockWaits}.
      */
     boolean isUnavailable(long transactionId, Access access) {
         RowLockMode mode = RowLockMode.of(access);
@@ -135,35 +139,11 @@ final class LockTable {
                         && !lock.mode.isCompatibleWith(mode)
                         && !PreemptibleLocks.isPreemptible(lock.access)
                         && (lock.isGranted || !isScanBlockedBefore(lock, access.key()))
-                        && !passesTableLock(transactionId, lock));
-    }
-
-    /** Returns whether {@code access} is unavailable because of a table lock that another transaction holds or awaits. */
-    boolean hasBlockingTableLock(long transactionId, Access access) {
-        RowLockMode mode = RowLockMode.of(access);
-        return queues.hasLock(
-                access,
-                lock -> lock.holder.transactionId != transactionId
-                        && LockSets.isTableLock(lock.access)
-                        && !lock.mode.isCompatibleWith(mode)
-                        && !passesTableLock(transactionId, lock));
-    }
-
-    /** A table lock that waits for the transaction anyway is not starved by its further locks. */
-    private boolean passesTableLock(long transactionId, Lock lock) {
-        if (lock.isGranted || !LockSets.isTableLock(lock.access)) {
-            return false;
-        }
-        LockHolder holder = holders.findHolder(transactionId);
-        int keyspaceId = Keys.getKeyspaceId(lock.access.key());
-        return holder != null
-                && holder.grantedLocks.stream()
-                        .anyMatch(held -> Keys.getKeyspaceId(held.access.key()) == keyspaceId && lock.waitsFor(held));
+                        && !tableLockWaits.isTableLockOrItsWaiter(lock));
     }
 
     private boolean isScanBlockedBefore(Lock awaited, byte[] key) {
-        return !LockSets.isTableLock(awaited.access)
-                && Arrays.compareUnsigned(awaited.access.key(), key) < 0
+        return Arrays.compareUnsigned(awaited.access.key(), key) < 0
                 && queues.hasLock(
                         awaited.mode.createLock(awaited.access.key(), key),
                         lock -> lock.isGranted && awaited.waitsFor(lock));
@@ -245,6 +225,10 @@ final class LockTable {
                 if (holder != null) {
                     removeHolder(holder);
                 }
+                listener.onEvent(memberId, new LockEvent.Answered(request.transactionId(), request.requestId(), true));
+            }
+            case LockCommand.ReplaceKeyspaces request -> {
+                getHolders().forEach(other -> replaceKeyspaces(other, request.newIdsByOldId()));
                 listener.onEvent(memberId, new LockEvent.Answered(request.transactionId(), request.requestId(), true));
             }
             case LockCommand.CancelWait _ -> {
@@ -344,6 +328,20 @@ final class LockTable {
         }
     }
 
+    private void replaceKeyspaces(LockHolder holder, Map<Integer, Integer> newIdsByOldId) {
+        for (int index = 0; index < holder.grantedLocks.size(); index++) {
+            Lock lock = holder.grantedLocks.get(index);
+            Integer newId = newIdsByOldId.get(Keys.getKeyspaceId(lock.access.key()));
+            if (newId != null) {
+                var replacement = new Lock(holder, lock.access.withKeyspaceId(newId), lock.rank, lock.arrivalNumber);
+                replacement.isGranted = true;
+                removeLock(lock);
+                addLock(replacement);
+                holder.grantedLocks.set(index, replacement);
+            }
+        }
+    }
+
     private LockHolder addHolder(LockCommand request, int memberId, OwnerIdentity identity) {
         var holder = new LockHolder(request.transactionId(), memberId, identity);
         LockHolder latest = findLatestAttempt(identity);
@@ -361,7 +359,7 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        List<Access> locks = prependDeferralWaits(holder, fitToCapacity(holder, request.locks()));
+        List<Access> locks = prependDeferralWait(holder, fitToCapacity(holder, request.locks()));
         acquireEach(holder, locks, request.provisionalLocks());
     }
 
@@ -386,7 +384,7 @@ final class LockTable {
                 setRemainingLocks(holder, locks.subList(index + 1, locks.size()));
                 releaseProvisionalLocks(holder, provisionalLocks, locks.subList(0, index));
                 releasePreemptibleLock(holder);
-                if (isDeadlocked(holder) && !tryBreakCycleAtTableReaders(holder)) {
+                if (isDeadlocked(holder) && !tryBreakCycleAtTableLocks(holder)) {
                     failDeadlockedRequest(holder);
                 } else {
                     LockUpgrades.collectPassingLocks(holder, queues, grantCandidates);
@@ -413,18 +411,18 @@ final class LockTable {
     }
 
     /**
-     * A statement that awaits {@link TableReadLocks} fails no other transaction. It keeps its
-     * position in the awaited queue, and requests its granted tables again afterwards. If the cycle remains, its request
-     * fails, and the statement repeats it.
+     * A statement that awaits table locks fails no other transaction. For {@link TableReadLocks} it keeps its position in the
+     * awaited queue, and requests its granted tables again afterwards. If the cycle remains, its request fails, and the
+     * statement repeats it.
      */
-    private boolean tryBreakCycleAtTableReaders(LockHolder start) {
-        List<LockHolder> readers = listTransitiveWaiters(start).stream()
-                .filter(TableReadLocks::isWaitingReader)
-                .sorted(Comparator.comparingLong(reader -> reader.transactionId))
+    private boolean tryBreakCycleAtTableLocks(LockHolder start) {
+        List<LockHolder> requesters = listTransitiveWaiters(start).stream()
+                .filter(holder -> TableLockWaits.isWaitingRequester(holder) && isDeadlocked(holder))
+                .sorted(Comparator.comparingLong(holder -> holder.transactionId))
                 .toList();
-        readers.forEach(this::deferTableLocks);
-        if (isDeadlocked(start) && !readers.contains(start)) {
-            readers.forEach(this::failDeadlockedRequest);
+        requesters.stream().filter(TableReadLocks::isWaitingReader).forEach(this::deferTableLocks);
+        if (isDeadlocked(start) && !requesters.contains(start)) {
+            requesters.forEach(this::failDeadlockedRequest);
         }
         return !isDeadlocked(start);
     }
@@ -452,17 +450,9 @@ final class LockTable {
         setRemainingLocks(reader, remainingLocks);
     }
 
-    /** Makes the first request of a transaction wait for the readers that have deferred a lock on one of its tables. */
-    private List<Access> prependDeferralWaits(LockHolder holder, List<Access> locks) {
-        if (!holder.grantedLocks.isEmpty() || !queues.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
-            return locks;
-        }
-        return Stream.concat(
-                        TableReadLocks.listDeferralWaits(locks).stream()
-                                .filter(wait -> hasConflict(holder.transactionId, wait, false))
-                                .limit(1),
-                        locks.stream())
-                .toList();
+    private List<Access> prependDeferralWait(LockHolder holder, List<Access> locks) {
+        Access wait = tableLockWaits.findDeferralWait(holder, locks);
+        return wait == null ? locks : Stream.concat(Stream.of(wait), locks.stream()).toList();
     }
 
     /** A transaction requests such a lock only as its first. */
@@ -599,6 +589,13 @@ final class LockTable {
         for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
             Access access = request.locks().get(index);
             queues.prepareSearch(access);
+            Access markerWait = tableLockWaits.findMarkerWait(holder, access);
+            if (markerWait != null && !isUnavailable(holder.transactionId, access)) {
+                listener.onEvent(
+                        holder.memberId,
+                        new LockEvent.TableLocked(holder.transactionId, request.requestId(), markerWait));
+                return;
+            }
             if (passesScans) {
                 preemptLocks(holder, access);
             }

@@ -13,7 +13,7 @@ enum RowLockMode {
     /** Held by guarded deltas, which commute with each other but would fail a concurrent SHARED or EXCLUSIVE holder. */
     INCREMENT(AccessKind.DELTA),
     EXCLUSIVE(AccessKind.EXCLUSIVE),
-    /** Like EXCLUSIVE, and it also excludes REFERENCE. */
+    /** Like EXCLUSIVE, and it also excludes REFERENCE. An exclusive table lock has this mode too. */
     PARENT(AccessKind.EXCLUSIVE);
 
     private final AccessKind kind;
@@ -27,7 +27,8 @@ enum RowLockMode {
             case READ, SNAPSHOT_READ, SHARED -> SHARED;
             case REFERENCE -> access.columnMask() == ~ColumnMask.EXISTENCE ? REFERENCE : SHARED;
             case DELTA -> INCREMENT;
-            case EXCLUSIVE -> access.columnMask() == ~ColumnMask.EXISTENCE ? PARENT : EXCLUSIVE;
+            case EXCLUSIVE ->
+                access.columnMask() == ~ColumnMask.EXISTENCE || LockSets.isTableLock(access) ? PARENT : EXCLUSIVE;
             case WRITE, UNCERTIFIED_WRITE -> EXCLUSIVE;
         };
     }

@@ -53,11 +53,6 @@ final class SharedLockTable {
                         current.getQueues().needsPreparation(access) || current.isUnavailable(transactionId, access));
     }
 
-    /** See {@link LockTable#hasBlockingTableLock}. */
-    boolean hasBlockingTableLock(long transactionId, Access key) {
-        return readOptimistically(current -> current.hasBlockingTableLock(transactionId, key));
-    }
-
     boolean hasConflictingHolder(long transactionId, Access access) {
         return hasConflict(transactionId, access)
                 && readTable(current -> current.hasConflictingHolder(transactionId, access));

@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import com.google.common.collect.SetMultimap;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.HotKey;
@@ -168,6 +169,11 @@ record ReplicaTransactionManager(
     @Override
     public boolean hasEarlierLockHolder(long ownerId, int attempt) {
         return services.locks().hasEarlierAttempt(ownerId, attempt);
+    }
+
+    @Override
+    public SetMultimap<Integer, Long> getLockHolderIdsByKeyspace() {
+        return services.locks().getHolderIdsByKeyspace();
     }
 
     @Override

@@ -342,6 +342,21 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId) {
+        return services.locks().replaceKeyspaces(settings.getLockOwner(), newIdsByOldId);
+    }
+
+    @Override
+    public boolean holdsLockInKeyspace(int keyspaceId) {
+        return settings.hasLockOwner() && services.locks().holdsLockInKeyspace(settings.getLockOwner(), keyspaceId);
+    }
+
+    @Override
+    public void releaseDefinitionLocks() {
+        getData().getLocks().releaseDefinitionLocks();
+    }
+
+    @Override
     public void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
         settings.setFormerKeyspaceIds(formerKeyspaceIds);
     }

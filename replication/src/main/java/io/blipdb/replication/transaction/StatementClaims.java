@@ -65,6 +65,9 @@ final class StatementClaims {
     /** Whether the statement has read with SKIP LOCKED, whose result no validation covers. */
     boolean skipsLockedRows;
 
+    /** Whether {@link #ranges} has a table lock. */
+    boolean locksTables;
+
     private @Nullable Request request;
 
     /** Returns whether the lock for an access of {@code kind} to {@code entry} is held or already claimed. */
@@ -186,6 +189,7 @@ final class StatementClaims {
         hasCurrentPlainReads = false;
         rowCount = 0;
         skipsLockedRows = false;
+        locksTables = false;
         request = null;
         reservation = null;
     }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.lock.ReservationLocks;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -177,6 +178,7 @@ final class TransactionData implements TransactionLocks.Statement {
             Access access = addWrite(getTable().getEntry(from, to), kind, ColumnMask.ALL, null, null);
             if (kind.needsLock()) {
                 locks.getClaims().ranges.add(access);
+                locks.getClaims().addRead(ReservationLocks.createTableMarker(Keys.getKeyspaceId(from)));
             }
         }
     }

@@ -126,7 +126,11 @@ final class TransactionLocks {
     /** The lock that {@link #acquireUpdateLock} has requested. */
     private @Nullable Access updateLock;
 
+    /** The shared locks that this statement has requested on its catalog records. */
+    private List<Access> definitionLocks = List.of();
+
     private int staleExecutionCount;
+    private int outdatedDefinitionCount;
     private int insertWaitCount;
     private boolean hasAwaitedParents;
     private boolean hasTriedAdvance;
@@ -162,7 +166,9 @@ final class TransactionLocks {
         holdsOnlyUnconfirmedLocks = false;
         provisionalLocks = List.of();
         followsLogRound = false;
+        definitionLocks = List.of();
         staleExecutionCount = 0;
+        outdatedDefinitionCount = 0;
         insertWaitCount = 0;
         hasAwaitedParents = false;
         hasTriedAdvance = false;
@@ -209,6 +215,7 @@ final class TransactionLocks {
 
     /** Claims the table lock of {@code keyspaceId}, and the marker on which SKIP LOCKED waits for it. */
     void claimKeyspace(int keyspaceId, AccessKind kind) {
+        claims.locksTables = true;
         claims.addRead(ReservationLocks.createTableMarker(keyspaceId));
         claimRead(
                 LockSets.createTableLock(kind, Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId)),
@@ -343,39 +350,11 @@ final class TransactionLocks {
         return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
     }
 
-    /** Returns whether SKIP LOCKED can lock {@code access}. */
+    /**
+     * Returns whether SKIP LOCKED can lock {@code access}. A row that was committed while the statement ran was locked during
+     * it, so skipping it needs no new snapshot.
+     */
     Availability getAvailability(Access access) {
-        Availability availability = getCurrentAvailability(access);
-        return availability == Availability.UNAVAILABLE && awaitTableLock(access)
-                ? getCurrentAvailability(access)
-                : availability;
-    }
-
-    /** As in MySQL, SKIP LOCKED and NOWAIT wait for a table lock on {@code access}. Returns false if there is none. */
-    private boolean awaitTableLock(Access access) {
-        if (settings.ignoresOpenInserts() || !manager.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
-            return false;
-        }
-        Access firstKey = Access.ofKey(access.kind(), access.key(), ColumnMask.ALL);
-        LockOwner owner = settings.getLockOwner();
-        Access marker =
-                InsertLocks.createWaitOnlyLock(ReservationLocks.createTableMarker(Keys.getKeyspaceId(access.key()))
-                        .key());
-        CompletableFuture<@Nullable Void> wait = manager.hasConflictingHolder(owner, marker)
-                        && manager.hasBlockingTableLock(owner, firstKey)
-                ? manager.acquireLocks(
-                        owner, List.of(marker), List.of(), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos())
-                : null;
-        if (wait == null) {
-            return false;
-        }
-        deniedLocks = null;
-        awaitOrRestart(snapshot.recordBarrier(wait));
-        return true;
-    }
-
-    /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
-    private Availability getCurrentAvailability(Access access) {
         if ((deniedLocks != null && deniedLocks.contains(access))
                 || !listFormerConflicts(access).isEmpty()
                 || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
@@ -541,7 +520,7 @@ final class TransactionLocks {
     private boolean tryLockKey(Access access) {
         recordSkippingRead();
         Availability availability = getAvailability(access);
-        if (availability == Availability.UNKNOWN) {
+        while (availability == Availability.UNKNOWN) {
             awaitOrRestart(requestAvailableLocks(LockSets.takeRequest(List.of(access)), 1, getStatementSeqno()));
             availability = getAvailability(access);
         }
@@ -558,7 +537,7 @@ final class TransactionLocks {
         if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
-        if (deniedLocks == null || !deniedLocks.contains(access) || (!hasLockedRow(access) && awaitTableLock(access))) {
+        if (deniedLocks == null || !deniedLocks.contains(access)) {
             claims.immediateLocks.add(access);
         } else if (access.end() == null) {
             throw refuseLockedRow();
@@ -566,13 +545,6 @@ final class TransactionLocks {
             claimBetweenAbsentKeys(access);
         }
         return false;
-    }
-
-    /** Returns whether another transaction's lock on a key of {@code access} fails NOWAIT, with or without a table lock. */
-    private boolean hasLockedRow(Access access) {
-        return manager.listKeyLocks(settings.getLockOwner(), access).stream()
-                .anyMatch(lock ->
-                        !PreemptibleLocks.isPreemptible(lock) && (access.end() == null || !isAbsentKeyLock(lock)));
     }
 
     private boolean isAbsentKeyLock(Access lock) {
@@ -632,10 +604,17 @@ final class TransactionLocks {
     }
 
     private CompletableFuture<@Nullable Void> requestAvailableLocks(List<Access> locks, int maxCount, long sinceSeqno) {
+        if (restartAllowed && hasOutdatedDefinition()) {
+            throw restartStaleStatement();
+        }
         LockOwner owner = settings.getLockOwner();
         CompletableFuture<@Nullable Void> answer = manager.requestAvailableLocks(owner, locks, maxCount, sinceSeqno);
         return snapshot.continueAfter(snapshot.recordBarrier(answer), () -> {
             hasBarrier = true;
+            Access markerWait = owner.findMarkerWait();
+            if (markerWait != null) {
+                return awaitTableLock(markerWait);
+            }
             List<Access> denied = manager.listDenied(owner, locks, maxCount);
             services.contention().recordDeniedCount(denied.size());
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
@@ -645,6 +624,29 @@ final class TransactionLocks {
             }
             return ReplicatedTransaction.COMPLETED;
         });
+    }
+
+    /** As in MySQL, SKIP LOCKED and NOWAIT wait for a table lock. The rows that were locked before that wait may be free. */
+    private CompletableFuture<@Nullable Void> awaitTableLock(Access markerWait) {
+        CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
+                settings.getLockOwner(),
+                List.of(markerWait),
+                List.of(),
+                LockPurpose.PROGRESS,
+                settings.getLockWaitTimeoutNanos());
+        return snapshot.continueAfter(wait == null ? ReplicatedTransaction.COMPLETED : wait, () -> {
+            deniedLocks = null;
+            statementStartSeqno = services.appliedState().getAppliedSeqno();
+            return ReplicatedTransaction.COMPLETED;
+        });
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#releaseDefinitionLocks}. */
+    void releaseDefinitionLocks() {
+        if (!definitionLocks.isEmpty()) {
+            var _ = manager.releaseProvisionalLocks(settings.getLockOwner(), definitionLocks);
+            definitionLocks = List.of();
+        }
     }
 
     private void awaitOrRestart(CompletableFuture<@Nullable Void> wait) {
@@ -804,8 +806,8 @@ final class TransactionLocks {
             List<Access> requestedReads = locksPlainReads()
                     ? concat(reads, LockSets.omitCounterReads(listPlainReads(), claims.writtenKeys))
                     : reads;
-            List<Access> writeLocks = excludesReaders() ? listLockedWrites(requestedReads) : List.of();
-            boolean excludes = (claims.hasReads() ? excludesReaders() : excludesInserters(writeLocks))
+            List<Access> writeLocks = excludesReaders() || claims.locksTables ? listLockedWrites(requestedReads) : List.of();
+            boolean excludes = (claims.hasReads() ? excludesReaders() || claims.locksTables : excludesInserters(writeLocks))
                     && !exceedsLockTable(writeLocks);
             if (!excludes && excludesReaders()) {
                 reads.stream().filter(ReferenceLocks::isParentLock).forEach(cascadeGuard::recordParent);
@@ -912,7 +914,17 @@ final class TransactionLocks {
             return new Confirmation(isExecuting).lockReads();
         }
 
+        /** One explicit lock in the table makes a change of its keys, or of its AUTO_INCREMENT counter, wait for an inserter. */
         private CompletableFuture<@Nullable Void> lockRemainingClaims() {
+            if (claims.insertedKeys.isEmpty()
+                    || manager.holdsLockInKeyspace(owner, Keys.getKeyspaceId(claims.insertedKeys.getFirst().key()))) {
+                return reserveDelta();
+            }
+            List<Access> locks = LockSets.coverAccesses(claims.insertedKeys.subList(0, 1));
+            return acquireLocks(locks, locks, LockPurpose.PROGRESS, this::reserveDelta);
+        }
+
+        private CompletableFuture<@Nullable Void> reserveDelta() {
             CounterReservations.Claim reservation = claims.reservation;
             return reservation == null
                     ? lockImplicitly()
@@ -1001,13 +1013,24 @@ final class TransactionLocks {
                     && snapshot.canAdvance(statement.getEarlierAccesses());
         }
 
-        /** The restart may become a replay, which would keep the provisional locks in the former keyspaces. */
+        /**
+         * The restart may become a replay, which would keep the provisional locks in the former keyspaces. A statement that
+         * further changes could starve locks its definitions instead.
+         */
         CompletableFuture<@Nullable Void> restartOnLatestDefinitions() {
-            List<Access> locks = provisionalLocks;
+            List<Access> releasedLocks = provisionalLocks;
             provisionalLocks = List.of();
-            return continueAfter(locks.isEmpty() ? null : manager.releaseProvisionalLocks(owner, locks), () -> {
+            TransactionSnapshot.Step restart = () -> {
                 throw restartStaleStatement();
-            });
+            };
+            outdatedDefinitionCount++;
+            if (restartAllowed
+                    && (claims.rowCount > LARGE_ROW_COUNT || outdatedDefinitionCount >= MAX_STALE_EXECUTION_COUNT)) {
+                definitionLocks = LockSets.coverAccesses(claims.definitionReads);
+                return acquireLocks(definitionLocks, List.of(), releasedLocks, LockPurpose.PROGRESS, restart);
+            }
+            return continueAfter(
+                    releasedLocks.isEmpty() ? null : manager.releaseProvisionalLocks(owner, releasedLocks), restart);
         }
 
         private CompletableFuture<@Nullable Void> completeConfirmation() {

@@ -39,6 +39,7 @@ final class TableLockWait {
                 locks.advanceSnapshot(transaction, laterLock);
             }
             if (isExcluded(latestCatalog, use)) {
+                transaction.releaseDefinitionLocks();
                 throw TableLocks.createWait();
             }
             // A pinned snapshot cannot move past the release. Row locks detect what the holder has changed.

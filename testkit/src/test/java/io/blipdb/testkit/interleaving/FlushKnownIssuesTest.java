@@ -33,7 +33,6 @@ class FlushKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "overlapping_transactions_starve_flush", message = "the later transaction has passed")
     void newSkipLockedTransactionWaitsForTheFlush() {
         CompletableFuture<Response> flush = startFlush();
         cluster.executeStatement(holder, "INSERT INTO shop.job VALUES (3)");
@@ -49,7 +48,6 @@ class FlushKnownIssuesTest {
 
     /** The table lock denies the first request. The second makes the FLUSH defer that lock, before the first read resumes. */
     @Test
-    @ExpectedFailure(issue = "withdrawn_table_lock_hides_free_row", message = "the error of NOWAIT.*3572")
     void nowaitLocksAFreeRowAfterTheFlushDefersItsTable() {
         String nowaitQuery = "SELECT id FROM shop.job WHERE id = 1 FOR UPDATE NOWAIT";
         String holderQuery = "SELECT id FROM shop.job WHERE id = 2 FOR UPDATE";

@@ -131,6 +131,21 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId) {
+        return replicated.replaceLockKeyspaces(newIdsByOldId);
+    }
+
+    @Override
+    public boolean holdsLockInKeyspace(int keyspaceId) {
+        return replicated.holdsLockInKeyspace(keyspaceId);
+    }
+
+    @Override
+    public void releaseDefinitionLocks() {
+        replicated.releaseDefinitionLocks();
+    }
+
+    @Override
     public void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
         replicated.setFormerKeyspaceIds(formerKeyspaceIds);
     }
