@@ -13,3 +13,10 @@ A first `SKIP LOCKED` or `NOWAIT` also ignores the marker of a deferred table, f
 **Fix.** Open; none was tried. The attempt would have to keep its position in the queues across the checks for `KILL`, and those reads would have to wait for the marker.
 
 **Test.** `newTransactionWaitsForAFlushThatWaitsLong` and `newSkipLockedTransactionWaitsForTheFlush` of `FlushKnownIssuesTest` are expected failures.
+
+## Closed
+
+`RowLockGuard` keeps one request queued for the whole of `lock_wait_timeout`, and checks for `KILL` meanwhile. A first `SKIP LOCKED` or `NOWAIT` waits for the marker of a deferred table.
+`LOCK TABLES` shares both. The cost is MySQL's: later writers wait for as long as the statement does.
+
+**Test.** The same two tests, now in `WaitingFlushTest`.

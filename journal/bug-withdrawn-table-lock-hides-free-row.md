@@ -11,3 +11,10 @@ when the read resumes. If the statement has deferred it or ended its attempt by 
 **Fix.** Open; none was tried. The answer could name a table lock as its cause, so that the read asks again.
 
 **Test.** `FlushKnownIssuesTest.nowaitLocksAFreeRowAfterTheFlushDefersItsTable` is an expected failure.
+
+## Closed
+
+The lock table ends the request at a free row under a table lock, and names the marker to wait for. The node's own look at the table ignores table locks, because it had the same race.
+A request that is queued behind a table lock no longer makes its row unavailable either, and a waiting `DROP TABLE`, which had no marker, has one.
+
+**Test.** `WaitingFlushTest.nowaitLocksAFreeRowAfterTheFlushDefersItsTable`, `DefinitionLockTest.waitingDropHidesNoFreeRow`.

@@ -1,8 +1,8 @@
 package io.blipdb.replication.lock;
 
-import java.util.Map;
 import io.blipdb.replication.certification.Access;
 import java.util.List;
+import java.util.Map;
 
 /** A change of the {@link LockTable} for one transaction. An {@link Access} stands for the lock that protects it. */
 sealed interface LockCommand {

@@ -1,7 +1,6 @@
 package io.blipdb.replication.lock;
 
 import com.google.common.collect.ImmutableMap;
-import java.util.Map;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.codec.BinaryReader;
@@ -13,6 +12,7 @@ import io.blipdb.replication.lock.LockCommand.Revoke;
 import io.blipdb.replication.lock.LockCommand.TakeOver;
 import io.blipdb.replication.lock.LockCommand.TryAcquire;
 import java.util.List;
+import java.util.Map;
 
 /** The encoding of a log entry that holds lock commands. */
 public final class LockEntryFormat {

@@ -1,13 +1,13 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.Keys;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
@@ -234,9 +234,10 @@ public final class LockManager {
         return table.hasConflictingHolder(owner.id, access);
     }
 
-    /** Returns whether {@code owner} holds an explicit lock in {@code keyspaceId}. */
+    /** Returns whether {@code owner} holds an explicit lock in {@code keyspaceId}, and no release of it may be pending. */
     public boolean holdsLockInKeyspace(LockOwner owner, int keyspaceId) {
         return owner.hasSentCommand
+                && owner.pendingReleaseCount.get() == 0
                 && table.hasHolder(
                         owner.id,
                         holder -> holder.grantedLocks.reversed().stream()

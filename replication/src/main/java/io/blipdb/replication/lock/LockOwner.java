@@ -1,7 +1,7 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
@@ -23,6 +22,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -452,7 +452,9 @@ final class LockTable {
 
     private List<Access> prependDeferralWait(LockHolder holder, List<Access> locks) {
         Access wait = tableLockWaits.findDeferralWait(holder, locks);
-        return wait == null ? locks : Stream.concat(Stream.of(wait), locks.stream()).toList();
+        return wait == null
+                ? locks
+                : Stream.concat(Stream.of(wait), locks.stream()).toList();
     }
 
     /** A transaction requests such a lock only as its first. */

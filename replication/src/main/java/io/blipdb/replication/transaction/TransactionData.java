@@ -1,6 +1,5 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.lock.ReservationLocks;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +15,7 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.CommitRequest;
+import io.blipdb.replication.lock.ReservationLocks;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;

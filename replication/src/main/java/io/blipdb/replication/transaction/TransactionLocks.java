@@ -613,17 +613,28 @@ final class TransactionLocks {
             hasBarrier = true;
             Access markerWait = owner.findMarkerWait();
             if (markerWait != null) {
-                return awaitTableLock(markerWait);
+                // NOWAIT of a locked row fails without that wait.
+                boolean deniesRow = sinceSeqno == Long.MAX_VALUE
+                        && addDeniedLocks(locks.stream()
+                                .filter(lock -> manager.getAvailability(owner, lock) == Availability.UNAVAILABLE)
+                                .toList());
+                return deniesRow ? ReplicatedTransaction.COMPLETED : awaitTableLock(markerWait);
             }
             List<Access> denied = manager.listDenied(owner, locks, maxCount);
             services.contention().recordDeniedCount(denied.size());
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
             if (!snapshot.isUnverified() || sinceSeqno == Long.MAX_VALUE) {
-                deniedLocks = deniedLocks == null ? new HashSet<>() : deniedLocks;
-                deniedLocks.addAll(denied);
+                addDeniedLocks(denied);
             }
             return ReplicatedTransaction.COMPLETED;
         });
+    }
+
+    /** Returns whether one of {@code locks} had not been denied before. */
+    @CanIgnoreReturnValue
+    private boolean addDeniedLocks(List<Access> locks) {
+        deniedLocks = deniedLocks == null ? new HashSet<>() : deniedLocks;
+        return deniedLocks.addAll(locks);
     }
 
     /** As in MySQL, SKIP LOCKED and NOWAIT wait for a table lock. The rows that were locked before that wait may be free. */
@@ -806,9 +817,11 @@ final class TransactionLocks {
             List<Access> requestedReads = locksPlainReads()
                     ? concat(reads, LockSets.omitCounterReads(listPlainReads(), claims.writtenKeys))
                     : reads;
-            List<Access> writeLocks = excludesReaders() || claims.locksTables ? listLockedWrites(requestedReads) : List.of();
-            boolean excludes = (claims.hasReads() ? excludesReaders() || claims.locksTables : excludesInserters(writeLocks))
-                    && !exceedsLockTable(writeLocks);
+            List<Access> writeLocks =
+                    excludesReaders() || claims.locksTables ? listLockedWrites(requestedReads) : List.of();
+            boolean excludes =
+                    (claims.hasReads() ? excludesReaders() || claims.locksTables : excludesInserters(writeLocks))
+                            && !exceedsLockTable(writeLocks);
             if (!excludes && excludesReaders()) {
                 reads.stream().filter(ReferenceLocks::isParentLock).forEach(cascadeGuard::recordParent);
             }
@@ -914,17 +927,7 @@ final class TransactionLocks {
             return new Confirmation(isExecuting).lockReads();
         }
 
-        /** One explicit lock in the table makes a change of its keys, or of its AUTO_INCREMENT counter, wait for an inserter. */
         private CompletableFuture<@Nullable Void> lockRemainingClaims() {
-            if (claims.insertedKeys.isEmpty()
-                    || manager.holdsLockInKeyspace(owner, Keys.getKeyspaceId(claims.insertedKeys.getFirst().key()))) {
-                return reserveDelta();
-            }
-            List<Access> locks = LockSets.coverAccesses(claims.insertedKeys.subList(0, 1));
-            return acquireLocks(locks, locks, LockPurpose.PROGRESS, this::reserveDelta);
-        }
-
-        private CompletableFuture<@Nullable Void> reserveDelta() {
             CounterReservations.Claim reservation = claims.reservation;
             return reservation == null
                     ? lockImplicitly()

@@ -156,6 +156,23 @@ class DefinitionLockTest {
         assertThat(queryValues(holder, "SELECT price FROM shop.seat")).containsExactly("100");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SKIP LOCKED", "NOWAIT"})
+    void waitingDropHidesNoFreeRow(String waitOption) {
+        SimulatedConnection dropper = cluster.openConnection(2);
+        String connectionId = queryValues(dropper, "SELECT CONNECTION_ID()").getFirst();
+        cluster.executeScript(holder, "INSERT INTO shop.seat VALUES (2, 1); BEGIN; DELETE FROM shop.seat WHERE id = 1");
+        var _ = dropper.submitStatement("DROP TABLE shop.seat");
+        waitForLockWaiters(1);
+        cluster.executeStatement(other, "BEGIN");
+
+        var read = other.submitStatement("SELECT id FROM shop.seat WHERE id = 2 FOR UPDATE " + waitOption);
+        cluster.runUntil(read::isDone, Duration.ofMillis(100));
+        cluster.executeStatement(holder, "KILL QUERY " + connectionId);
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("2");
+    }
+
     @Test
     void dropOfTheOnlyLockedTableUnlocksItsParent() {
         cluster.executeScript(holder, CREATE_CHILD + "; LOCK TABLES shop.ticket WRITE; DROP TABLE shop.ticket");

@@ -3,17 +3,12 @@ package io.blipdb.sql.session.lock;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
-import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.IsolationLevel;
-import io.blipdb.replication.LockMode;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.TableLock;
-import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -34,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * while no table is locked a statement checks one flag of the catalog that it has anyway.
  */
 public final class TableLocks {
-    /** The caller checks for KILL and its own timeout between attempts. */
-    private static final Duration ROW_LOCK_TIMEOUT = Duration.ofSeconds(1);
+    /** An earlier edit, such as DROP TABLE, may wait for the {@link RowLockGuard}. Deadlock detection cannot see that cycle. */
+    private static final Duration GUARDED_EDIT_TIMEOUT = Duration.ofSeconds(1);
 
     /** Stands for all tables. FLUSH TABLES WITH READ LOCK holds its shared lock, and no table can have its name. */
     public static final QualifiedName ALL_TABLES = new QualifiedName("", "");
@@ -78,7 +73,7 @@ public final class TableLocks {
             return true;
         }
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        var guard = new RowLockGuard(catalogs.manager(), timeout, sleeper);
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's global lock.
             return (globalRow.hasLocks() || turn.awaitTurn(uses, timeout, sleeper))
@@ -88,9 +83,9 @@ public final class TableLocks {
                                     rowNames,
                                     rows,
                                     rowWriter -> commitLocksAfterRowLocks(
-                                            catalog -> omitDroppedTables(uses, catalog), rowWriter)),
+                                            catalog -> omitDroppedTables(uses, catalog), guard, rowWriter)),
                             () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
-                            Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO),
+                            guard.getRemainingTime(),
                             sleeper);
         }
     }
@@ -159,7 +154,7 @@ public final class TableLocks {
         if (globalRow.hasLocks()) {
             return true;
         }
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        var guard = new RowLockGuard(catalogs.manager(), timeout, sleeper);
         try (var turn = new TableLockTurn(catalogs.manager())) {
             return turn.awaitTurn(List.of(new TableUse(ALL_TABLES, true)), timeout, sleeper)
                     && globalRow.acquireLocks(
@@ -167,12 +162,12 @@ public final class TableLocks {
                             () -> service.tryAcquireLocks(
                                     rowNames,
                                     globalRow,
-                                    rowWriter -> commitLocksAfterRowLocks(TableLocks::listReads, rowWriter)),
+                                    rowWriter -> commitLocksAfterRowLocks(TableLocks::listReads, guard, rowWriter)),
                             () -> {
                                 Catalog catalog = catalogs.cache().getLocalCatalog();
                                 return areAvailable(listReads(catalog), catalog);
                             },
-                            Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO),
+                            guard.getRemainingTime(),
                             sleeper);
         }
     }
@@ -183,7 +178,10 @@ public final class TableLocks {
      */
     public void runBeforeNewLocks(
             QualifiedName table, Duration timeout, Consumer<Duration> sleeper, Runnable creation) {
-        List<TableUse> uses = List.of(new TableUse(ALL_TABLES, false), new TableUse(table, true));
+        TableUse globalUse = new TableUse(ALL_TABLES, false);
+        List<TableUse> uses = catalogs.cache().getLocalCatalog().findTable(table) == null
+                ? List.of(globalUse)
+                : List.of(globalUse, new TableUse(table, true));
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's locks.
             if (!hasLocks() && !hasGlobalReadLock() && !turn.awaitTurn(uses, timeout, sleeper)) {
@@ -209,8 +207,11 @@ public final class TableLocks {
     public void runWithLock(TableUse use, Duration timeout, Consumer<Duration> sleeper, Runnable action) {
         SessionLocks owner = ownerFactory.get();
         List<String> rowNames = List.of(getRowName(use));
-        BooleanSupplier attempt = () ->
-                service.tryAcquireLocks(rowNames, owner, rowWriter -> commitLockOfChangeAfterRowLocks(use, rowWriter));
+        BooleanSupplier attempt = () -> service.tryAcquireLocks(
+                rowNames,
+                owner,
+                rowWriter -> commitLockOfChangeAfterRowLocks(
+                        use, new RowLockGuard(catalogs.manager(), timeout, sleeper), rowWriter));
         Stopwatch stopwatch = Stopwatch.createStarted();
         try {
             while (!rows.holdsLock(getRowName(new TableUse(use.table(), true)))
@@ -265,14 +266,14 @@ public final class TableLocks {
         });
     }
 
-    private boolean commitLockOfChangeAfterRowLocks(TableUse use, Consumer<Transaction> rowWriter) {
+    private boolean commitLockOfChangeAfterRowLocks(TableUse use, RowLockGuard guard, Consumer<Transaction> rowWriter) {
         Catalog catalog = catalogs.cache().getLocalCatalog();
         return isChanging(use, catalog)
-                && runAfterRowLocks(List.of(use), catalog, () -> commitLockOfChange(use, rowWriter));
+                && guard.runAfterRowLocks(List.of(use), catalog, () -> commitLockOfChange(use, rowWriter));
     }
 
     private boolean commitLockOfChange(TableUse use, Consumer<Transaction> rowWriter) {
-        return executeEditUnderGuard(editor -> {
+        return catalogs.withLockWaitTimeout(GUARDED_EDIT_TIMEOUT).executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             if (!isChanging(use, catalog) || findExcludingLock(catalog, use) != null) {
                 return false;
@@ -344,42 +345,15 @@ public final class TableLocks {
     }
 
     private boolean commitLocksAfterRowLocks(
-            Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
+            Function<Catalog, List<TableUse>> useSelector, RowLockGuard guard, Consumer<Transaction> rowWriter) {
         Catalog catalog = catalogs.cache().getLocalCatalog();
         List<TableUse> uses = useSelector.apply(catalog);
         return areAvailable(uses, catalog)
-                && runAfterRowLocks(uses, catalog, () -> commitLocks(useSelector, rowWriter));
-    }
-
-    /** A transaction that has locked a row may have acted on it outside the database, so it has to finish first. */
-    private boolean runAfterRowLocks(List<TableUse> uses, Catalog catalog, BooleanSupplier committer) {
-        try (Transaction guard = catalogs.manager().begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-            guard.setLockWaitTimeout(ROW_LOCK_TIMEOUT);
-            BlockingTransactions.executeStatement(guard, _ -> {
-                for (TableUse use : uses) {
-                    for (int keyspaceId :
-                            catalog.getTable(use.table()).getPrimaryIndex().listLockKeyspaceIds()) {
-                        guard.lockKeyspace(keyspaceId, use.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
-                    }
-                }
-                return true;
-            });
-            return committer.getAsBoolean();
-        } catch (TransactionException failure) {
-            return switch (failure.getReason()) {
-                case LOCK_WAIT_TIMEOUT, DEADLOCK, LOCK_LOST, CONFLICT -> false;
-                default -> throw failure;
-            };
-        }
-    }
-
-    /** An earlier edit, such as DROP TABLE, may wait for the caller's guard. Deadlock detection cannot see that cycle. */
-    private boolean executeEditUnderGuard(Function<CatalogEditor, Boolean> edit) {
-        return catalogs.withLockWaitTimeout(ROW_LOCK_TIMEOUT).executeEdit(edit);
+                && guard.runAfterRowLocks(uses, catalog, () -> commitLocks(useSelector, rowWriter));
     }
 
     private boolean commitLocks(Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
-        return executeEditUnderGuard(editor -> {
+        return catalogs.withLockWaitTimeout(GUARDED_EDIT_TIMEOUT).executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             List<TableUse> uses = useSelector.apply(catalog);
             if (!areAvailable(uses, catalog)) {

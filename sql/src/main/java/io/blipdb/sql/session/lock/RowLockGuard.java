@@ -1,0 +1,81 @@
+package io.blipdb.sql.session.lock;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Makes one statement that locks tables wait for their row locks, whose holders may have acted outside the database. It
+ * keeps its position in the queues for the whole wait, so that later transactions cannot starve it.
+ */
+final class RowLockGuard {
+    private final TransactionManager manager;
+    private final Duration timeout;
+    private final Consumer<Duration> sleeper;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+
+    /** {@code sleeper} throws if the statement is interrupted. */
+    RowLockGuard(TransactionManager manager, Duration timeout, Consumer<Duration> sleeper) {
+        this.manager = manager;
+        this.timeout = timeout;
+        this.sleeper = sleeper;
+    }
+
+    Duration getRemainingTime() {
+        return Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO);
+    }
+
+    /**
+     * Runs {@code committer} while no row lock conflicts with {@code uses}. Returns false if the statement has to try again,
+     * and throws error 1205 after the timeout.
+     */
+    boolean runAfterRowLocks(List<TableUse> uses, Catalog catalog, BooleanSupplier committer) {
+        boolean hasLocks = false;
+        try (Transaction guard = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
+            guard.setLockWaitTimeout(getRemainingTime());
+            BlockingTransactions.executeStatement(
+                    guard,
+                    future -> BlockingTransactions.awaitInterruptibly(future, () -> sleeper.accept(Duration.ZERO)),
+                    _ -> {
+                        uses.forEach(use -> lockTable(guard, catalog.getTable(use.table()), use.exclusive()));
+                        return true;
+                    });
+            hasLocks = true;
+            return committer.getAsBoolean();
+        } catch (TransactionException failure) {
+            if (failure.getReason() == TransactionException.Reason.LOCK_WAIT_TIMEOUT && !hasLocks) {
+                throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            }
+            return switch (failure.getReason()) {
+                case LOCK_WAIT_TIMEOUT, DEADLOCK, LOCK_LOST, CONFLICT -> false;
+                default -> throw failure;
+            };
+        }
+    }
+
+    /** The holder of a WRITE lock may change the table's keys, for which it needs the secondary indexes too. */
+    private static void lockTable(Transaction guard, Table table, boolean exclusive) {
+        if (exclusive) {
+            table.getIndexes().stream()
+                    .flatMap(index -> index.listLockKeyspaceIds().stream())
+                    .forEach(keyspaceId -> guard.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE));
+        } else {
+            table.getPrimaryIndex()
+                    .listLockKeyspaceIds()
+                    .forEach(keyspaceId -> guard.lockKeyspace(keyspaceId, LockMode.SHARED));
+        }
+    }
+}
