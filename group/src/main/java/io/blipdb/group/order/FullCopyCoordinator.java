@@ -3,6 +3,7 @@ package io.blipdb.group.order;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.GroupEvent;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Role;
@@ -48,6 +49,11 @@ public final class FullCopyCoordinator {
                 .toList();
         if (!donorIds.isEmpty() && retryTimer.tryAcquire()) {
             deliverer.suspend();
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.STATE,
+                            "needs a full copy, because no reachable log holds seqno "
+                                    + (deliverer.getDeliveredSeqno() + 1));
             listener.onFullCopyNeeded(donorIds);
         }
     }
