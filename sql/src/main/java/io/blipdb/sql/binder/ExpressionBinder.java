@@ -1,7 +1,6 @@
 package io.blipdb.sql.binder;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.BindingContext;
@@ -40,7 +39,6 @@ import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 
 /** Resolves and type-checks the syntax tree of an expression, producing its evaluator. */
@@ -50,7 +48,6 @@ public final class ExpressionBinder {
     private final BindingContext context;
     private final Scope scope;
     private final Collation collation;
-    private final Set<ExpressionNode> amountNodes = Sets.newIdentityHashSet();
 
     public ExpressionBinder(BindingContext context, Scope scope) {
         this(context, scope, context.getConnectionCollation());
@@ -66,8 +63,7 @@ public final class ExpressionBinder {
     public Expression bind(ExpressionNode node) {
         PlanningMemory.countStep();
         Expression special = scope.bindSpecial(node);
-        Expression bound = special != null ? special : bindNode(node);
-        return amountNodes.contains(node) ? TimeAmounts.rejectDate(bound) : bound;
+        return special != null ? special : bindNode(node);
     }
 
     /** Binds the elements of a row constructor, or any other {@code node} as a row of one element. */
@@ -99,9 +95,7 @@ public final class ExpressionBinder {
 
     private Expression bindNode(ExpressionNode node) {
         deriveParameterTypes(node);
-        if (node instanceof ExpressionNode.FunctionCall call) {
-            amountNodes.addAll(TimeAmounts.findNodesKeepingDate(call));
-        }
+
         return switch (node) {
             case ExpressionNode.Literal literal -> Literals.bindLiteral(literal, collation);
             case ExpressionNode.IntroducedLiteral literal -> Literals.toIntroducedConstant(literal, collation);
@@ -109,7 +103,7 @@ public final class ExpressionBinder {
                 new ParameterValue(index, context.getParameterType(index), isPlaceholder);
             case ExpressionNode.UserVariable(String name) -> Variables.bindUserVariable(name, context);
             case ExpressionNode.UserVariableAssignment assignment ->
-                Variables.bindAssignment(assignment.name(), bind(assignment.value()));
+                Variables.bindAssignment(assignment.name(), bind(assignment.value()), context);
             case ExpressionNode.SystemVariable variable -> Variables.bindSystemVariable(variable, context);
             case ExpressionNode.Unary unary -> bindUnary(unary.operator(), bind(unary.operand()));
             case ExpressionNode.Arithmetic difference
@@ -150,7 +144,9 @@ public final class ExpressionBinder {
                         difference.unit(), bind(difference.start()), bind(difference.end()));
             case ExpressionNode.FunctionCall call ->
                 BuiltInFunctions.REGISTRY.bindCall(createCall(
-                        call.name(), castJsonText(call.name(), call.arguments(), bindAll(call.arguments()))));
+                        call.name(),
+                        WrittenArguments.adjustArguments(
+                                call, castJsonText(call.name(), call.arguments(), bindAll(call.arguments())))));
             default -> throw createMisplacedError(node);
         };
     }

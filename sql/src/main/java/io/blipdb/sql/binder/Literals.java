@@ -2,12 +2,15 @@ package io.blipdb.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.ParsePhaseException;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.type.CharacterSet;
@@ -99,6 +102,12 @@ public final class Literals {
                 ? connectionCollation.getCharacterSet().encode(text)
                 : (byte[]) given;
         Object value = characterSet == CharacterSet.BINARY ? bytes : characterSet.decode(bytes);
+        if (characterSet == CharacterSet.ASCII
+                && !CharMatcher.ascii().matchesAllOf((String) value)
+                && !(given instanceof String)
+                && !StoredDefinitions.isReading()) {
+            throw RefusedOperands.NON_ASCII_BYTE.createError();
+        }
         return new Constant(value, Values.inferType(value, characterSet.getDefaultCollation()));
     }
 

@@ -19,7 +19,11 @@ final class Variables {
     private Variables() {}
 
     static Expression bindUserVariable(String name, BindingContext bindingContext) {
-        SqlType type = widenType(bindingContext.getUserVariableType(name));
+        SqlType currentType = bindingContext.getUserVariableType(name);
+        if (currentType.kind() == TypeKind.NULL) {
+            return new UserVariableValue(name, SqlType.LONGBLOB, true);
+        }
+        SqlType type = widenType(currentType);
         // As in MySQL, a DECIMAL variable shows its own digits, but results that are computed from it have the maximum.
         return new UserVariableValue(
                 name,
@@ -40,8 +44,9 @@ final class Variables {
                 });
     }
 
-    static Expression bindAssignment(String name, Expression source) {
+    static Expression bindAssignment(String name, Expression source, BindingContext bindingContext) {
         SqlType type = widenType(source.type());
+        bindingContext.recordAssignment(name, type);
         Expression converted = Coercions.coerceFamily(source, type);
         return Derivation.of(type.isInteger() || source.type().kind() == TypeKind.FLOAT ? type : converted.type())
                 .withVariability(Variability.VOLATILE)

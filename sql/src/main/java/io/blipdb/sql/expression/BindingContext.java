@@ -15,8 +15,14 @@ public interface BindingContext {
     /** Returns {@code collation_connection}, the collation of string literals. */
     Collation getConnectionCollation();
 
-    /** Returns the type of the variable's current value, or NULL. A plan that asks for it must not be cached. */
+    /**
+     * Returns the type of the variable's current value, or else of its first recorded assignment, or else NULL. A plan that
+     * asks for it must not be cached.
+     */
     SqlType getUserVariableType(String name);
+
+    /** Records that the statement assigns a value of {@code type} to the user variable {@code name}. */
+    default void recordAssignment(String name, SqlType type) {}
 
     /** Throws error 1193 if there is no such variable. */
     SqlType getSystemVariableType(VariableScope scope, String name);

@@ -63,6 +63,9 @@ public final class CachedValue implements Evaluator {
     }
 
     private static Expression replaceEvaluator(Expression model, Evaluator evaluator) {
-        return Derivation.of(model.type()).withInheritedNullability().build(List.of(model), evaluator);
+        return Derivation.of(model.type())
+                .withInheritedNullability()
+                .withPlaceholderResult(model.type().isTemporal() && model.hasPlaceholderResult())
+                .build(List.of(model), evaluator);
     }
 }

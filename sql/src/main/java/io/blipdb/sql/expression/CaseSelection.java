@@ -16,6 +16,8 @@ public final class CaseSelection implements Expression {
     private final List<Expression> results;
     private final Expression[] convertedResults;
     private final boolean nullable;
+    private final boolean hasPlaceholderResult;
+    private final List<Expression> checkedLiterals;
     private final Variability variability;
     private final Coercibility coercibility;
 
@@ -26,9 +28,11 @@ public final class CaseSelection implements Expression {
         convertedResults = results.stream()
                 .map(result -> Coercions.coerceResult(result, type))
                 .toArray(Expression[]::new);
+        hasPlaceholderResult = ParameterValue.isAmongResults(results);
+        checkedLiterals = Collations.checkLiterals(results, type);
         nullable = Arrays.stream(convertedResults).anyMatch(Expression::nullable);
         variability = Variability.CONSTANT.combineWith(conditions).combineWith(results);
-        coercibility = Comparators.min(Coercions.findStrongestCoercibility(results), Coercibility.LITERAL)
+        coercibility = Comparators.min(Collations.findResultCoercibility(results), Coercibility.LITERAL)
                 .adjustTo(type);
     }
 
@@ -54,26 +58,14 @@ public final class CaseSelection implements Expression {
         return new CaseSelection(target, conditions, results);
     }
 
+    @Override
     public boolean hasPlaceholderResult() {
-        return results.stream()
-                .anyMatch(result -> (result instanceof ParameterValue parameter && parameter.isPlaceholder())
-                        || (result instanceof CaseSelection nested && nested.hasPlaceholderResult()));
-    }
-
-    /** Converts each result directly to {@code target}, so that a placeholder need not be a value of this type. */
-    CaseSelection convertPlaceholders(SqlType target) {
-        return new CaseSelection(
-                target,
-                conditions,
-                results.stream()
-                        .map(result -> result instanceof ParameterValue parameter && parameter.isPlaceholder()
-                                ? parameter.convertOriginal(target)
-                                : result)
-                        .toList());
+        return hasPlaceholderResult;
     }
 
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+        Collations.evaluateChecks(checkedLiterals, row, context);
         int index = 0;
         while (index < conditions.size() && !conditions.get(index).isTrue(row, context)) {
             index++;

@@ -2,7 +2,9 @@ package io.blipdb.sql.expression;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
@@ -37,14 +39,14 @@ public final class Coercions {
             // MySQL converts the selected branch directly, so a number keeps its scale and all its digits.
             return selection.convertResults(target);
         }
-        if (operand instanceof CaseSelection selection
-                && source.isTemporal()
-                && (target.isNumeric() || (target.isTemporal() && target.hasDate() != source.hasDate()))
-                && selection.hasPlaceholderResult()) {
-            return selection.convertPlaceholders(target);
+        if (operand.hasPlaceholderResult()) {
+            checkPlaceholderConversion(source, target);
+        }
+        if (target.isString() && !operand.getTextType().equals(source)) {
+            return coerceTo(coerceTo(operand, operand.getTextType()), target);
         }
         if (operand instanceof TemporalText temporal && target.isNumeric()) {
-            return coerceTo(temporal.removeSeparators(), target);
+            return coerceTo(temporal.number(), target);
         }
         if (source.isBinaryLiteral() && requiresValidText(target)) {
             return coerceResult(operand, target);
@@ -58,6 +60,17 @@ public final class Coercions {
         return source.isString() && source.family() != target.family()
                 ? CachedValue.cacheIfFixed(converted)
                 : converted;
+    }
+
+    /** In MySQL these conversions of a conditional start from the client's value, or from a wider type than {@code source}. */
+    private static void checkPlaceholderConversion(SqlType source, SqlType target) {
+        if (source.isTemporal() && (target.isNumeric() || (target.hasDate() && !source.hasDate()))) {
+            throw RefusedOperands.CONVERTED_TEMPORAL_PARAMETER.createError();
+        }
+        if (target.isString()
+                && (source.kind() == TypeKind.DECIMAL || source.kind() == TypeKind.BIT || source.isScaledFloat())) {
+            throw RefusedOperands.COALESCED_PARAMETER_AS_TEXT.createError();
+        }
     }
 
     private static boolean requiresValidText(SqlType target) {
@@ -77,7 +90,9 @@ public final class Coercions {
 
     /** Converts {@code operand} only if its values do not have the representation of {@code target} already. */
     public static Expression coerceFamily(Expression operand, SqlType target) {
-        return operand.type().family() == target.family() ? operand : coerceTo(operand, target);
+        return operand.type().family() == target.family()
+                ? Collations.requireConvertible(operand, target)
+                : coerceTo(operand, target);
     }
 
     /** Converts an ENUM or SET to VARCHAR, so that it is no longer sorted or read as a number by its members. */
@@ -85,6 +100,17 @@ public final class Coercions {
         return operand.type().hasMembers()
                 ? coerceTo(operand, CommonTypes.unify(SqlType.NULL, operand.type()))
                 : operand;
+    }
+
+    /** Drops the zeros of ZEROFILL, and gives a FLOAT the text of a DOUBLE. */
+    public static Expression removeTextFormat(Expression operand) {
+        SqlType type = operand.type().withoutZerofill();
+        return type.kind() == TypeKind.FLOAT
+                ? Derivation.of(type)
+                        .withInheritedNullability()
+                        .withDoubleText()
+                        .build(List.of(operand), operand::evaluate)
+                : coerceTo(operand, type);
     }
 
     /** Rounds away the digits that a computed DECIMAL carries beyond its type, before it is grouped or buffered. */
@@ -144,6 +170,12 @@ public final class Coercions {
 
     /** Returns the collation of the operand with the strongest coercibility, or {@code fallback} if none has one. */
     public static Collation resolveCollation(List<Expression> operands, String operationName, Collation fallback) {
+        operands.forEach(Collations::refuseMalformedText);
+        if (operands.size() > 1
+                && findStrongestCoercibility(operands) == Coercibility.NONE
+                && !StoredDefinitions.isReading()) {
+            throw Collations.createMixError(operands.getFirst(), operands.getLast(), operationName);
+        }
         return mergeCollations(operands, fallback, (left, right) -> {
             Coercibility strongest = findStrongestCoercibility(operands);
             throw new SqlException(
@@ -177,6 +209,9 @@ public final class Coercions {
                 Collation common = isFirst ? collation : CommonTypes.findCommonCollation(resolved, collation);
                 if (common == null && strongest == Coercibility.LITERAL) {
                     common = findComputedCollation(operands);
+                }
+                if (!isFirst && strongest == Coercibility.EXPLICIT) {
+                    Collations.requireEqual(resolved, collation);
                 }
                 resolved = common == null ? conflictHandler.apply(resolved, collation) : common;
                 isFirst = false;

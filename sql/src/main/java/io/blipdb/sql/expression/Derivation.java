@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,19 @@ public final class Derivation {
     }
 
     private record Derived(
-            SqlType type, boolean nullable, Variability variability, Coercibility coercibility, Evaluator evaluator)
+            SqlType type,
+            boolean nullable,
+            Variability variability,
+            Coercibility coercibility,
+            boolean hasPlaceholderResult,
+            boolean hasDoubleText,
+            Evaluator evaluator)
             implements Expression {
+        @Override
+        public SqlType getTextType() {
+            return hasDoubleText && type.kind() == TypeKind.FLOAT ? Coercions.getNumericType(type) : type;
+        }
+
         @Override
         public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
             return evaluator.evaluate(row, context);
@@ -43,6 +55,8 @@ public final class Derivation {
     private boolean inheritsNullability;
     private Variability variability = Variability.CONSTANT;
     private @Nullable Coercibility coercibility;
+    private boolean hasPlaceholderResult;
+    private boolean hasDoubleText;
 
     private Derivation(SqlType type) {
         this.type = type;
@@ -74,6 +88,25 @@ public final class Derivation {
         return this;
     }
 
+    /** Declares that the result has the text of {@code operands}, so it has no collation if theirs conflict. */
+    public Derivation withTextOf(List<Expression> operands) {
+        return Collations.findResultCoercibility(operands) == Coercibility.NONE
+                ? withCoercibility(Coercibility.NONE)
+                : this;
+    }
+
+    /** See {@link Expression#hasPlaceholderResult}. */
+    public Derivation withPlaceholderResult(boolean isPresent) {
+        hasPlaceholderResult = isPresent;
+        return this;
+    }
+
+    /** Declares that a string function reads a FLOAT result as a DOUBLE. */
+    public Derivation withDoubleText() {
+        hasDoubleText = true;
+        return this;
+    }
+
     /** Builds an expression whose {@code evaluator} evaluates the {@code operands} and handles NULL itself. */
     public Expression build(List<Expression> operands, Evaluator evaluator) {
         PlanningMemory.countStep();
@@ -83,6 +116,8 @@ public final class Derivation {
                 inheritsNullability ? operands.stream().anyMatch(Expression::nullable) : nullable,
                 variability.combineWith(operands),
                 Objects.requireNonNullElse(coercibility, strongest).adjustTo(type),
+                hasPlaceholderResult,
+                hasDoubleText,
                 type.family() == TypeFamily.BINARY ? encodeByteViews(evaluator) : evaluator);
     }
 

@@ -11,18 +11,20 @@ import org.jspecify.annotations.Nullable;
  * @param needsUnsignedRange whether the placeholder stands for a whole value that can exceed 2^63 - 1
  * @param characterSet that of the text beside the placeholder, or null if there is none
  * @param textConversion null unless a string function or its reader combines the placeholder with a text column
+ * @param role how a conditional returns the placeholder
  */
 public record DerivedType(
         SqlType type,
         Usage usage,
         boolean needsUnsignedRange,
         @Nullable CharacterSet characterSet,
-        @Nullable TextConversion textConversion) {
+        @Nullable TextConversion textConversion,
+        Role role) {
     /** The type of a placeholder whose context implies none. */
     public static final DerivedType NONE = new DerivedType(SqlType.NULL, Usage.OPERAND, false, null);
 
     public DerivedType(SqlType type, Usage usage, boolean needsUnsignedRange, @Nullable CharacterSet characterSet) {
-        this(type, usage, needsUnsignedRange, characterSet, null);
+        this(type, usage, needsUnsignedRange, characterSet, null, Role.OTHER);
     }
 
     /** Returns the type that PREPARE reports. Connector/J sends a negative number for an unsigned one as a large number. */
@@ -31,6 +33,14 @@ public record DerivedType(
             return SqlType.BIGINT_UNSIGNED;
         }
         return type.unsigned() && !needsUnsignedRange ? type.withUnsigned(false) : type;
+    }
+
+    /** Whether a placeholder is a result of a conditional that MySQL converts only for the conditional's reader. */
+    public enum Role {
+        RESULT,
+        /** A result of a conditional that the client receives. */
+        SELECTED_RESULT,
+        OTHER
     }
 
     /** Determines which values are converted to the derived type before the statement sees them. */

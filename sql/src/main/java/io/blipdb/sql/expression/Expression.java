@@ -28,4 +28,14 @@ public interface Expression {
     default Coercibility coercibility() {
         return Coercibility.IMPLICIT.adjustTo(type());
     }
+
+    /** Returns whether this is a conditional that can return a placeholder. */
+    default boolean hasPlaceholderResult() {
+        return false;
+    }
+
+    /** Returns the type whose format a string function gives the value. It has the family of {@link #type()}. */
+    default SqlType getTextType() {
+        return type();
+    }
 }

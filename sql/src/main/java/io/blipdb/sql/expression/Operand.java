@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.PartialDates;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import java.math.BigDecimal;
@@ -69,12 +70,15 @@ public final class Operand<T> {
         return new Operand<>(Coercions.coerceFamily(expression, SqlType.DATETIME));
     }
 
-    /** Converts to a date that exists in the calendar; the zero date and partial dates become NULL. */
+    /** Converts to a date that exists in the calendar; the zero date and partial dates become NULL, and the year 0 is error 1235. */
     public static Operand<LocalDateTime> asDateTime(Expression expression) {
-        return asDateTimeOrZero(expression).map((value, _) -> ZeroDates.isZero(value) ? null : value);
+        return asDateTimeOrZero(expression).map((value, _) -> {
+            Temporals.refuseYearZero(value.toLocalDate());
+            return ZeroDates.isZero(value) ? null : value;
+        });
     }
 
-    /** Like {@link #asDateTime}, for an operation that MySQL also computes for a partial date; that is error 1235. */
+    /** Converts for an operation that MySQL also computes for a partial date, which is error 1235. The zero date becomes NULL. */
     public static Operand<LocalDateTime> asDateTimeUnlessPartial(Expression expression) {
         return asDateTimeOrZero(expression).map((value, _) -> {
             PartialDates.refusePartial(value);

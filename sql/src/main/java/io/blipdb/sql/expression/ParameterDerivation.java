@@ -2,6 +2,7 @@ package io.blipdb.sql.expression;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
+import io.blipdb.sql.expression.DerivedType.Role;
 import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
@@ -44,6 +45,8 @@ public final class ParameterDerivation {
     private final Collation collation;
     private final BitSet dividendIndexes = new BitSet();
     private final Map<Integer, Predicate<SqlType>> textResultTypesByIndex = new HashMap<>();
+    private final Map<Integer, Predicate<SqlType>> resultTypesByIndex = new HashMap<>();
+    private final BitSet selectedIndexes = new BitSet();
     private final Map<Integer, TextConversion> textConversionsByIndex = new HashMap<>();
 
     /** Operands are bound once more for their types, which would take exponential time if it were repeated. */
@@ -70,7 +73,8 @@ public final class ParameterDerivation {
                         getUsage(index),
                         types[index].needsUnsignedRange(),
                         types[index].characterSet(),
-                        textConversionsByIndex.get(index)))
+                        textConversionsByIndex.get(index),
+                        getRole(index)))
                 .toList();
     }
 
@@ -86,10 +90,20 @@ public final class ParameterDerivation {
                 : Usage.OPERAND;
     }
 
+    private Role getRole(int index) {
+        if (!resultTypesByIndex.getOrDefault(index, _ -> false).test(getType(index))) {
+            return Role.OTHER;
+        }
+        return selectedIndexes.get(index) ? Role.SELECTED_RESULT : Role.RESULT;
+    }
+
     /** Declares that the client receives {@code node} as a select item, which MySQL reads as text if it is a DECIMAL. */
     public void markSelectItem(ExpressionNode node) {
         if (isEnabled()) {
-            textResultTypesByIndex.putAll(findResultPlaceholders(node, type -> type.kind() == TypeKind.DECIMAL));
+            Map<Integer, Predicate<SqlType>> placeholders =
+                    findResultPlaceholders(node, type -> type.kind() == TypeKind.DECIMAL);
+            textResultTypesByIndex.putAll(placeholders);
+            placeholders.keySet().forEach(selectedIndexes::set);
         }
     }
 
@@ -114,7 +128,7 @@ public final class ParameterDerivation {
         return placeholders;
     }
 
-    /** LIKE and the functions that return text read their arguments as text. */
+    /** LIKE and the functions that return text or its length read their arguments as text. */
     private void markTextArguments(ExpressionNode call, Function<ExpressionNode, SqlType> typeResolver) {
         Map<Integer, Predicate<SqlType>> placeholders = new HashMap<>();
         for (ExpressionNode argument : ExpressionNodes.getChildren(call)) {
@@ -125,6 +139,8 @@ public final class ParameterDerivation {
         }
         if (!placeholders.isEmpty()
                 && (call instanceof ExpressionNode.Like
+                        || (call instanceof ExpressionNode.FunctionCall function
+                                && getSignature(function).endsWith("length/1"))
                         || typeResolver.apply(call).isString())) {
             textResultTypesByIndex.putAll(placeholders);
         }
@@ -149,6 +165,9 @@ public final class ParameterDerivation {
             return;
         }
         textConversionsByIndex.putAll(TextConversion.findConversions(node, typeResolver));
+        if (!(node instanceof ExpressionNode.Parameter)) {
+            findResultPlaceholders(node, _ -> true).forEach(resultTypesByIndex::putIfAbsent);
+        }
         switch (node) {
             case ExpressionNode.Comparison comparison
             when comparison.operator() == ComparisonOperator.NULL_SAFE_EQUAL ->
@@ -184,6 +203,11 @@ public final class ParameterDerivation {
             SqlType type = getOperandType(node, unifyTypes(knownTypes));
             boolean needsUnsignedRange =
                     (!isNumericOperation(node) || hasUntypedDivisor(node)) && isFirstUnsigned(knownTypes);
+            if (!needsUnsignedRange && type.isInteger() && (!isNumericOperation(node) || isDivision(node))) {
+                // The result can have the placeholder's sign, and Connector/J reads it with the sign that PREPARE
+                // reports.
+                type = type.withUnsigned(false);
+            }
             // GREATEST and LEAST compare and return documents as text.
             Usage usage = type.kind() == TypeKind.JSON && isExtremum(node) ? Usage.TEXT_RESULT : Usage.OPERAND;
             var context = new DerivedType(type, usage, needsUnsignedRange, findFirstCharacterSet(knownTypes));
@@ -309,14 +333,17 @@ public final class ParameterDerivation {
 
     /** Unlike other operands of an unsigned number, the divisor of MOD or DIV has no use for a sign. */
     private boolean hasUntypedDivisor(ExpressionNode node) {
-        boolean isDivision = switch (node) {
+        return isDivision(node) && isUntyped(ExpressionNodes.getChildren(node).getLast());
+    }
+
+    private static boolean isDivision(ExpressionNode node) {
+        return switch (node) {
             case ExpressionNode.Arithmetic arithmetic ->
                 arithmetic.operator() == ArithmeticOperator.MODULO
                         || arithmetic.operator() == ArithmeticOperator.INTEGER_DIVIDE;
             case ExpressionNode.FunctionCall call -> getSignature(call).equals("mod/2");
             default -> false;
         };
-        return isDivision && isUntyped(ExpressionNodes.getChildren(node).getLast());
     }
 
     private void propagateType(ExpressionNode node, DerivedType context) {
@@ -359,7 +386,7 @@ public final class ParameterDerivation {
     }
 
     /** Returns the operands from whose types the type of {@code node} follows. */
-    private static List<ExpressionNode> listResultOperands(ExpressionNode node) {
+    static List<ExpressionNode> listResultOperands(ExpressionNode node) {
         return switch (node) {
             case ExpressionNode.Arithmetic arithmetic -> List.of(arithmetic.left(), arithmetic.right());
             case ExpressionNode.Unary unary when unary.operator() == UnaryOperator.NEGATE -> List.of(unary.operand());

@@ -1,14 +1,12 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
-import io.blipdb.sql.type.Values;
-import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.convert.TextFormat;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,21 +24,26 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
         return operand instanceof ParameterValue parameter && parameter.isPlaceholder;
     }
 
+    /** Returns whether a conditional with these {@code results} can return a placeholder. */
+    public static boolean isAmongResults(List<Expression> results) {
+        return results.stream().anyMatch(result -> isPlaceholder(result) || result.hasPlaceholderResult());
+    }
+
     /**
      * Returns {@code operand} for a function that takes a date or a time. MySQL reads a text placeholder as a date first,
      * so a T can precede its time of day, unlike in other text.
      */
     public static Expression normalizeIsoDateTime(Expression operand) {
         return isPlaceholder(operand) && operand.type().family() == TypeFamily.STRING
-                ? normalizeIsoText(operand)
+                ? normalizeIsoText(operand, _ -> true)
                 : operand;
     }
 
-    /** Replaces each value of the text {@code operand} that is a date with a T by the standard text of that DATETIME. */
-    public static Expression normalizeIsoText(Expression operand) {
+    /** Replaces each value of {@code operand} that passes {@code filter} and is a date with a T by the standard text of that DATETIME. */
+    public static Expression normalizeIsoText(Expression operand, Predicate<String> filter) {
         return Derivation.of(operand.type()).apply(Operand.asValue(operand), (value, context) -> {
             String text = (String) value;
-            if (!text.contains("T")) {
+            if (!text.contains("T") || !filter.test(text)) {
                 return text;
             }
             // MySQL ignores the UTC offset if the fraction rounds up to a second.
@@ -56,18 +59,6 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
         });
     }
 
-    /** Converts this date or time to {@code target}, starting from {@link DeferredValue#findOriginal} if there is one. */
-    Expression convertOriginal(SqlType target) {
-        return Derivation.of(target).withNullable(true).build(List.of(this), (row, context) -> {
-            Object original = context.getParameter(index) instanceof DeferredValue deferred
-                    ? deferred.findOriginal(target)
-                    : null;
-            return original == null
-                    ? Conversions.convert(evaluate(row, context), type, target, context)
-                    : Conversions.convert(original, Values.inferType(original, Collation.DEFAULT), target, context);
-        });
-    }
-
     @Override
     public Variability variability() {
         return Variability.PARAMETER;
@@ -75,7 +66,7 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
 
     @Override
     public Coercibility coercibility() {
-        // A string cannot hold malformed text, so the result of mixing that with a column is binary.
-        return type.equals(SqlType.MALFORMED_TEXT) ? Coercibility.IMPLICIT : Coercibility.LITERAL.adjustTo(type);
+        // A string cannot hold malformed text, so any result that contains it is binary and has no collation.
+        return type.equals(SqlType.MALFORMED_TEXT) ? Coercibility.NONE : Coercibility.LITERAL.adjustTo(type);
     }
 }

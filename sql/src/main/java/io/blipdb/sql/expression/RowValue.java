@@ -26,10 +26,8 @@ public record RowValue(
 
     /** Returns this value as the result of a function of {@code arguments}, whose strongest coercibility its text takes. */
     public RowValue inheritCoercibility(List<Expression> arguments) {
-        Coercibility strongest = Comparators.min(Coercions.findStrongestCoercibility(arguments), Coercibility.LITERAL);
-        return type.isString() && strongest != Coercibility.NONE
-                ? new RowValue(index, type, nullable, strongest, lazyValue)
-                : this;
+        Coercibility strongest = Comparators.min(Collations.findResultCoercibility(arguments), Coercibility.LITERAL);
+        return type.isString() ? new RowValue(index, type, nullable, strongest, lazyValue) : this;
     }
 
     @Override

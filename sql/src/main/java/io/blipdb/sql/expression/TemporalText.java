@@ -5,15 +5,18 @@ import io.blipdb.sql.type.SqlType;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A computed date or time whose type is a string. As a number it is still all its digits, not only the year. */
-public record TemporalText(Expression text) implements Expression {
+/** A computed date or time whose type is a string. Where a number is needed, it is that of {@code number}, not only its first field. */
+public record TemporalText(Expression text, Expression number) implements Expression {
     private static final Pattern SEPARATOR = Pattern.compile("(?<=\\d)[-: ]");
 
-    Expression removeSeparators() {
-        return Derivation.of(SqlType.LONGTEXT)
-                .apply(
-                        Operand.asString(text, Collation.DEFAULT),
-                        (value, _) -> SEPARATOR.matcher(value).replaceAll(""));
+    /** Creates a value whose number is all the digits of {@code text}. */
+    public TemporalText(Expression text) {
+        this(
+                text,
+                Derivation.of(SqlType.LONGTEXT)
+                        .apply(
+                                Operand.asString(text, Collation.DEFAULT),
+                                (value, _) -> SEPARATOR.matcher(value).replaceAll("")));
     }
 
     @Override

@@ -29,6 +29,7 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
     }
 
     private static final Set<String> CONCATENATION_NAMES = Set.of("concat", "concat_ws");
+    private static final Set<String> CONDITIONAL_NAMES = Set.of("if", "ifnull", "coalesce");
     private static final Set<String> MAPPING_NAMES =
             Set.of("upper", "ucase", "lower", "lcase", "trim", "ltrim", "rtrim");
 
@@ -47,6 +48,12 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
                 || node instanceof ExpressionNode.Like) {
             return operands.stream().anyMatch(ExpressionNode.FunctionCall.class::isInstance)
                     ? findConversions(operands, operands.stream(), Operation.COMPARISON, typeResolver)
+                    : Map.of();
+        }
+        if (node instanceof ExpressionNode.Case || CONDITIONAL_NAMES.contains(getFunctionName(node))) {
+            List<ExpressionNode> results = ParameterDerivation.listResultOperands(node);
+            return results.stream().anyMatch(ExpressionNode.FunctionCall.class::isInstance)
+                    ? findConversions(results, results.stream(), Operation.CONCATENATION, typeResolver)
                     : Map.of();
         }
         return switch (getFunctionName(node)) {

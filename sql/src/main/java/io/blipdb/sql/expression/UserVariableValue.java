@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.ConversionContext;
@@ -12,11 +13,22 @@ import java.math.BigDecimal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The current value of a user variable, converted to {@code type}. */
-public record UserVariableValue(String name, SqlType type) implements Expression {
+/**
+ * The current value of a user variable, converted to {@code type}.
+ *
+ * @param isUnset whether the variable had no type when it was bound, so that no text has its collation
+ */
+public record UserVariableValue(String name, SqlType type, boolean isUnset) implements Expression {
+    public UserVariableValue(String name, SqlType type) {
+        this(name, type, false);
+    }
+
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         TypedValue current = context.getSession().getUserVariable(name);
+        if (isUnset && current.value() != null && current.type().isString()) {
+            throw RefusedOperands.UNSET_VARIABLE_AS_TEXT.createError();
+        }
         context.reserveValueMemory(this, Values.estimateSizeBytes(current.value()));
         return current.value() instanceof BigDecimal && type.isUnpadded()
                 ? current.value()
@@ -37,7 +49,7 @@ public record UserVariableValue(String name, SqlType type) implements Expression
     public static TypedValue toStoredValue(TypedValue value, ConversionContext context) {
         SqlType type = value.type();
         if (type.collation().findBinaryFormat() != null) {
-            return new TypedValue(type.withCollation(Collation.ASCII_GENERAL_CI), value.value());
+            return new TypedValue(type.withCollation(Collation.LATIN1_SWEDISH_CI), value.value());
         }
         if (!type.isTemporal() && !type.hasMembers() && !type.isBinaryLiteral() && type.kind() != TypeKind.JSON) {
             return value;

@@ -62,7 +62,7 @@ public final class ControlFlowFunctions {
                                 widenDate(call.get(1), value))),
                         List.of(Constant.NULL, value)));
         return result.type().isTemporal() || result.type().kind() == TypeKind.YEAR
-                ? Coercions.coerceTo(result, SqlType.ofVarchar(call.getDisplayLength(0)))
+                ? new TemporalText(Coercions.coerceTo(result, SqlType.ofVarchar(call.getDisplayLength(0))))
                 : result;
     }
 
@@ -87,6 +87,13 @@ public final class ControlFlowFunctions {
                 .orElseGet(() -> resultType.withCollation(
                         Coercions.resolveResultCollation(call.arguments(), call.connectionCollation())));
         Expression extreme = selectExtreme(call, type, direction);
+        if (type.isString()
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument.type().kind() == TypeKind.TIME)) {
+            // Where a number is needed, the arguments are compared as numbers.
+            return new TemporalText(
+                    Coercions.coerceTo(extreme, resultType), selectExtreme(call, SqlType.DOUBLE, direction));
+        }
         if (!type.hasDate() || resultType.hasDate()) {
             return Coercions.coerceTo(extreme, resultType);
         }
@@ -104,6 +111,8 @@ public final class ControlFlowFunctions {
         // Among equal strings, GREATEST returns the last and LEAST the first.
         return Derivation.of(type)
                 .withInheritedNullability()
+                .withDoubleText()
+                .withTextOf(call.arguments())
                 .apply(candidates, (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order));
     }
 

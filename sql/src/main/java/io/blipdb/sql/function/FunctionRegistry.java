@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.ChargedValue;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.Collation;
@@ -56,7 +57,7 @@ public final class FunctionRegistry {
         return ChargedValue.chargeIfLarge(definition.factory().apply(convertFormats(call)), call);
     }
 
-    /** Most functions see a UUID, INET4 or INET6 value as plain text. */
+    /** Most functions see a UUID, INET4 or INET6 value as plain text, whose collation yields to any other. */
     private static Call convertFormats(Call call) {
         if (FORMAT_PRESERVING_NAMES.contains(call.name())) {
             return call;
@@ -65,6 +66,7 @@ public final class FunctionRegistry {
                 .map(argument -> argument.type().collation().findBinaryFormat() == null
                         ? argument
                         : Derivation.of(argument.type().withCollation(Collation.ASCII_GENERAL_CI))
+                                .withCoercibility(Coercibility.NUMERIC)
                                 .withInheritedNullability()
                                 .build(List.of(argument), argument::evaluate))
                 .toList();

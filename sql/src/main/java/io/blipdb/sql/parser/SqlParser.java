@@ -33,10 +33,12 @@ public final class SqlParser {
     }
 
     private static <T> T parseStoredText(String text, Function<TokenCursor, T> rule) {
-        TokenCursor tokens = openStoredText(text);
-        T result = rule.apply(tokens);
-        StatementParser.expectEnd(tokens);
-        return result;
+        return StoredDefinitions.readDefinition(() -> {
+            TokenCursor tokens = openStoredText(text);
+            T result = rule.apply(tokens);
+            StatementParser.expectEnd(tokens);
+            return result;
+        });
     }
 
     static TokenCursor openStoredText(String text) {

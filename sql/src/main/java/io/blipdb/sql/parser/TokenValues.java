@@ -3,6 +3,7 @@ package io.blipdb.sql.parser;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.LiteralKind;
@@ -91,6 +92,9 @@ final class TokenValues {
         int pointIndex = significant.indexOf('.');
         int integerLength = pointIndex < 0 ? significant.length() : pointIndex;
         if (integerLength > MAX_DECIMAL_DIGITS) {
+            if (!StoredDefinitions.isReading()) {
+                throw RefusedOperands.OVERLONG_DECIMAL_LITERAL.createError();
+            }
             return readDouble(text);
         }
         // MySQL stores both parts in groups of nine digits, and truncates the fraction to the remaining groups.

@@ -18,6 +18,16 @@ public final class Decimals {
 
     private Decimals() {}
 
+    /** As in MySQL, terms that cancel give a zero without a fraction, which shows where it is stored as text. */
+    public static BigDecimal add(BigDecimal left, BigDecimal right) {
+        return left.signum() == 0 ? left.add(right) : removeZeroFraction(left.add(right));
+    }
+
+    /** Returns {@code value}, without its fractional digits if it is zero. */
+    public static BigDecimal removeZeroFraction(BigDecimal value) {
+        return value.signum() == 0 ? BigDecimal.ZERO : value;
+    }
+
     /** Truncates the quotient after whole words. The extra digits are observable: {@code 1/3*3} is 1.0000. */
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
         if (dividend.signum() == 0) {

@@ -180,6 +180,10 @@ public record SqlType(
         if (kind == TypeKind.BIT) {
             return BIGINT_UNSIGNED;
         }
+        return withoutZerofill();
+    }
+
+    public SqlType withoutZerofill() {
         return zerofillWidth != null && kind != TypeKind.YEAR && !isUnpadded() ? withZerofillWidth(null) : this;
     }
 

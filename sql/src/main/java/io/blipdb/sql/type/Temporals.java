@@ -1,8 +1,10 @@
 package io.blipdb.sql.type;
 
 import com.google.common.math.IntMath;
+import io.blipdb.sql.error.RefusedOperands;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoField;
@@ -14,6 +16,8 @@ public final class Temporals {
     public static final int NANOS_PER_MICRO = 1_000;
     public static final int MAX_YEAR = 9999;
     public static final Duration MAX_TIME = Duration.ofHours(839).minusSeconds(1);
+
+    private static final LocalDate LEAP_DAY_OF_YEAR_ZERO = LocalDate.of(0, 2, 29);
 
     private Temporals() {}
 
@@ -96,6 +100,18 @@ public final class Temporals {
         return (type.isString() && !type.isBinaryLiteral()) || type.kind() == TypeKind.JSON
                 ? SqlType.MAX_TEMPORAL_SCALE
                 : Math.min(type.scale(), SqlType.MAX_TEMPORAL_SCALE);
+    }
+
+    /** Returns whether {@code date} is 29 February of the year 0, which Java's calendar has and MySQL's lacks. */
+    public static boolean isLeapDayOfYearZero(LocalDate date) {
+        return date.equals(LEAP_DAY_OF_YEAR_ZERO);
+    }
+
+    /** Throws error 1235 if {@code date} is in the year 0, whose day numbers and weekdays differ in MySQL. */
+    public static void refuseYearZero(LocalDate date) {
+        if (date.getYear() == 0) {
+            throw RefusedOperands.CALENDAR_OF_YEAR_ZERO.createError();
+        }
     }
 
     /** Returns whether the YEAR type holds {@code year}. */

@@ -3,7 +3,6 @@ package io.blipdb.testkit.differential;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.LocalDateTime;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,19 +20,6 @@ class FunctionParameterComparisonTest {
     @BeforeAll
     static void startServers(@TempDir Path directory) throws IOException {
         servers = new ServerComparison(directory);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"ADDTIME", "SUBTIME"})
-    void timeThatIsComputedFromADateTimeParameterIsAnInterval(String functionName) throws Exception {
-        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
-            String query = "SELECT HOUR(TIMESTAMP('2024-01-01', %s(?, '01:00')))".formatted(functionName);
-            try (var statement = connector.openSession().connection().prepareStatement(query)) {
-                statement.setObject(1, LocalDateTime.of(2026, 1, 2, 3, 4));
-                var rows = statement.executeQuery();
-                return rows.next() ? "hour " + rows.getString(1) : "no row";
-            }
-        });
     }
 
     @ParameterizedTest

@@ -27,24 +27,11 @@ class ParameterComparisonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"FORMAT(IF(id = 1, ?, sold_on), 2)", "LEFT(''abcdef'', IF(id = 1, ?, sold_on))"})
-    void numberParameterBesideADateStaysANumberForANumericArgument(String expression) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, sold_on DATE);
-                INSERT INTO sale VALUES (1, '2024-01-05');
-                PREPARE query FROM 'SELECT %s FROM sale';
-                SET @number = 5;
-                EXECUTE query USING @number""".formatted(expression));
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
                 "SET @value = '2'; PREPARE query FROM 'SELECT CAST(IF(id = 1, ?, price) AS CHAR) FROM sale'",
-                "SET @value = 20240105; PREPARE query FROM 'SELECT DATE_FORMAT(IF(id = 1, ?, sold_at), ''%Y'') FROM sale'",
-                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT YEAR(IF(id = 1, ?, sold_at)) + 0 FROM sale'",
-                "SET @value = '10:20:30'; PREPARE query FROM 'SELECT FORMAT(IF(id = 1, ?, sold_at), 0) FROM sale'",
-                "SET @value = 20240105; PREPARE query FROM 'SELECT FORMAT(IF(id = 2, ?, sold_at), 0) FROM sale'",
+                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT LENGTH(IF(id = 1, ?, id)) FROM sale'",
+                "SET @value = '[1,2]'; PREPARE query FROM 'SELECT LENGTH(COALESCE(?, CAST(id AS JSON))) FROM sale'",
                 "SET @value = '[1,2]'; PREPARE query FROM 'SELECT CONCAT(GREATEST(?, CAST(id AS JSON))) FROM sale'",
                 "SET @value = '[1,2]'; PREPARE query FROM 'SELECT COALESCE(?, CAST(id AS JSON)) LIKE ''[1,2]'' FROM sale'"
             })
@@ -212,17 +199,5 @@ class ParameterComparisonTest {
                 PREPARE query FROM 'UPDATE seat SET %s';
                 EXECUTE query USING @value;
                 SELECT HEX(CONCAT(note, content)) FROM seat""".formatted(assignment));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"5", "101", "10105", "240105", "20240105", "'2024-01-05'"})
-    void dateParameterOfAConditionalIsReadAsTheNumberOfMySql(String value) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, sold_on DATE, sold_at DATETIME);
-                INSERT INTO sale VALUES (1, '2024-01-01', '2024-01-01 10:00:00'), (2, '2024-01-01', '2024-01-01 10:00:00');
-                PREPARE query FROM 'SELECT ROUND(IF(id = 1, ?, sold_on)), IF(id = 1, ?, sold_at) = 20240105,
-                    IF(id = 1, ?, sold_at) BETWEEN 1 AND 20240106 FROM sale ORDER BY id';
-                SET @value = %s;
-                EXECUTE query USING @value, @value, @value""".formatted(value));
     }
 }

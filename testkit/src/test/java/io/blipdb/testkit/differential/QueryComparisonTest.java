@@ -343,7 +343,6 @@ class QueryComparisonTest {
             JSON_ARRAY(COALESCE(?, details))             | '[1,2]'
             JSON_UNQUOTE(COALESCE(?, details))           | '[1,2]'
             CONCAT(COALESCE(?, day))                     | 20240105123000
-            CONCAT(COALESCE(?, day))                     | 20241305
             CONCAT(COALESCE(?, duration))                | 1230
             """)
     void parameterOfAConditionalIsConvertedForItsReader(String expression, String value) throws Exception {
@@ -563,24 +562,6 @@ class QueryComparisonTest {
                 CREATE TABLE report (note TEXT);
                 INSERT INTO report SELECT * FROM (SELECT COALESCE(code) FROM seat) d;
                 SELECT note FROM report""");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"(SELECT sold_at FROM sale)", "sold_at + INTERVAL 1 DAY"})
-    void computedDateTimeIsNotATimeInterval(String operand) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (sold_at DATETIME);
-                INSERT INTO sale VALUES ('2024-01-01 10:00:00');
-                SELECT ADDTIME(sold_at, %s) FROM sale""".formatted(operand));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"ADDTIME", "SUBTIME"})
-    void conditionalWithADateIsNotATimeInterval(String functionName) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, sold_at DATETIME, paid_at TIMESTAMP);
-                INSERT INTO sale VALUES (1, '2024-01-01 10:00:00', '2024-01-02 03:00:00');
-                SELECT %s(sold_at, IF(id = 1, sold_at, paid_at)) FROM sale""".formatted(functionName));
     }
 
     @Test

@@ -108,10 +108,20 @@ final class ServerComparison implements AutoCloseable {
 
     /** Returns the result of {@code script} on the node alone. */
     String executeOnNode(String script) throws SQLException {
-        return runProgram(
-                connector -> connector.openSession().executeScript(script),
-                createUrlTemplate("mysql", "").formatted(nodePort),
-                nodePassword);
+        return runOnNode("", connector -> connector.openSession().executeScript(script));
+    }
+
+    String executeOnMySql(String script) throws SQLException {
+        return runOnMySql("", connector -> connector.openSession().executeScript(script));
+    }
+
+    /** {@code options} is the query of Connector/J's URL. */
+    String runOnNode(String options, ClientProgram program) throws SQLException {
+        return runProgram(program, createUrlTemplate("mysql", options).formatted(nodePort), nodePassword);
+    }
+
+    String runOnMySql(String options, ClientProgram program) throws SQLException {
+        return runProgram(program, createUrlTemplate("mysql", options).formatted(mysqlPort), "");
     }
 
     /** Returns the JDBC URL of a new database, with a placeholder for the port. */

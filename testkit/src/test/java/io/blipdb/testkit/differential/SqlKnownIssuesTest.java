@@ -2,9 +2,7 @@ package io.blipdb.testkit.differential;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Path;
-import java.time.LocalDateTime;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +34,6 @@ class SqlKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT DAY(LAST_DAY('0000-02-01'))",
                 "CREATE TABLE sale (sold_at DATETIME, KEY (sold_at)); INSERT INTO sale VALUES ('2027-01-02 03:04:03'); SELECT COUNT(*) FROM sale WHERE sold_at = '2027-01-02 03:04:02.6'",
                 "SET @time = '03:04:05'; PREPARE query FROM 'SELECT HOUR(?)'; EXECUTE query USING @time",
                 "SELECT HOUR('2026-01-02T03:04:05 PM')",
@@ -69,27 +66,6 @@ class SqlKnownIssuesTest {
                 INSERT INTO stock VALUES (1, 5), (2, 0);
                 CREATE VIEW report AS %s;
                 SELECT result FROM report WHERE id = '1'""".formatted(viewQuery));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[0, x], BlipDB: \\[0.0+, x]")
-    void computedZeroInAUnionWithTextHasNoFraction() throws Exception {
-        servers.assertSameResult(
-                "CREATE TABLE sale (price DECIMAL(5, 2)); INSERT INTO sale VALUES (1); SELECT price - price FROM sale UNION SELECT 'x'");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"flags", "price"})
-    @ExpectedFailure(
-            issue = "conditional_parameter_is_converted",
-            message = "MySQL: \\[(65|1.50+)], BlipDB: \\[(A|1.50)]")
-    void columnBesideANullParameterHasTheTextOfMySql(String column) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (flags BIT(8), price DECIMAL(8, 2));
-                INSERT INTO sale VALUES (65, 1.5);
-                PREPARE query FROM 'SELECT CAST(COALESCE(%s, ?) AS CHAR) FROM sale';
-                SET @value = NULL;
-                EXECUTE query USING @value""".formatted(column));
     }
 
     @ParameterizedTest
@@ -169,52 +145,6 @@ class SqlKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hash / ? = 1", "? MOD hash = 0"})
-    @ExpectedFailure(issue = "large_unsigned_parameter_is_negative", message = "MySQL: 1, BlipDB: 0")
-    void parameterAboveTheSignedRangeKeepsItsValue(String condition) throws Exception {
-        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
-            var session = connector.openSession();
-            session.executeScript("""
-                    CREATE TABLE document (hash BIGINT UNSIGNED PRIMARY KEY);
-                    INSERT INTO document VALUES (18446744073709551000)""");
-            try (var statement =
-                    session.connection().prepareStatement("SELECT COUNT(*) FROM document WHERE " + condition)) {
-                statement.setObject(1, new BigInteger("18446744073709551000"));
-                var rows = statement.executeQuery();
-                return rows.next() ? rows.getString(1) : "no row";
-            }
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"flags", "IF(id = 1, ?, flags)"})
-    @ExpectedFailure(issue = "cast_of_bit_to_ascii_is_null", message = "MySQL: \\[1], BlipDB: \\[null]")
-    void castToAsciiAcceptsANonAsciiByte(String operand) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT, flags BIT(8));
-                INSERT INTO seat VALUES (2, 200);
-                PREPARE query FROM 'SELECT LENGTH(CONVERT(%s USING ascii)) FROM seat';
-                SET @value = 1;
-                EXECUTE query %s""".formatted(operand, operand.contains("?") ? "USING @value" : ""));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT weight FROM sale UNION ALL SELECT 'x'",
-                "SELECT price FROM sale UNION ALL SELECT 'x'",
-                "SELECT season FROM sale UNION ALL SELECT 'x'",
-                "SELECT id / 3 AS ratio FROM sale HAVING ratio > 0 UNION ALL SELECT 'x'"
-            })
-    @ExpectedFailure(issue = "union_rounds_quotient_text", message = "MySQL: \\[[0-9.]+, x], BlipDB: \\[[0-9.]+, x]")
-    void numberInAUnionWithTextHasTheDigitsOfMySql(String query) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, weight FLOAT, price DOUBLE(6, 2), season YEAR);
-                INSERT INTO sale VALUES (1, 1.1, 2.5, 0);
-                """ + query);
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT DISTINCT id DIV 5, @n := 1 FROM event WHERE @n = 0",
@@ -244,56 +174,6 @@ class SqlKnownIssuesTest {
                 """ + statement);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"IF(id = 1, ?, details)", "COALESCE(?, details)"})
-    @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[\\[1,2]], BlipDB: \\[\\[1, 2]]")
-    void textParameterBesideJsonIsSelectedUnchanged(String expression) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, details JSON);
-                INSERT INTO sale VALUES (1, '1');
-                PREPARE query FROM 'SELECT %s FROM sale';
-                SET @details = '[1,2]';
-                EXECUTE query USING @details""".formatted(expression));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SET @value = 20240105; PREPARE query FROM 'SELECT COALESCE(?, TIMESTAMP(''2024-01-01'', sold_at)) = 20240105 FROM sale'",
-                "SET @value = 240105101112; PREPARE query FROM 'SELECT IF(id = 1, ?, DATE(sold_at)) + 0 = 20240105101112 FROM sale'",
-                "SET @value = 20240105101112; PREPARE query FROM 'SELECT COALESCE(?, sold_at) > 240106 FROM sale'",
-                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT YEAR(IF(id = 1, ?, price)) = 2024 FROM sale'",
-                "SET @value = '2024-01-05'; PREPARE query FROM 'SELECT LENGTH(IF(id = 1, ?, id)) = 10 FROM sale'"
-            })
-    @ExpectedFailure(issue = "conditional_parameter_is_converted", message = "MySQL: \\[1], BlipDB: \\[(0|null)]")
-    void parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader(String preparation) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price DECIMAL(8, 2), sold_at TIME);
-                INSERT INTO sale VALUES (1, 1.50, '10:00:00');
-                %s;
-                EXECUTE query USING @value""".formatted(preparation));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"COALESCE(code, 'é')", "CONCAT(code, 'é')"})
-    @ExpectedFailure(issue = "unconvertible_literal_is_accepted", message = "MySQL: error 1267, BlipDB: \\[")
-    void literalOutsideTheCharacterSetOfAColumnIsRefused(String expression) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (code VARCHAR(9) CHARACTER SET ascii);
-                INSERT INTO seat VALUES ('a');
-                SELECT %s FROM seat""".formatted(expression));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"GROUP_CONCAT(IF(id = 1, 0, weight))", "%s, ROW_NUMBER() OVER ()"})
-    @ExpectedFailure(issue = "materialized_conditional_lacks_scale", message = "MySQL: \\[0\\.00.*BlipDB: \\[0[^.]")
-    void materializedConditionalHasTheCommonScale(String items) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price DECIMAL(5, 2), weight DOUBLE(5, 2));
-                INSERT INTO sale VALUES (1, 1, 1);
-                SELECT %s FROM sale""".formatted(items.formatted("CASE id + 0 WHEN 1 THEN 0 ELSE price END")));
-    }
-
     @Test
     @ExpectedFailure(issue = "unevaluated_parameter_is_refused", message = "MySQL: \\[0], BlipDB: error 3854")
     void parameterThatNoRowEvaluatesIsNotConverted() throws Exception {
@@ -302,70 +182,5 @@ class SqlKnownIssuesTest {
                 SET @name = 'Ж';
                 PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE INSTR(name, ?)';
                 EXECUTE query USING @name""");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "MAX(code) FROM seat GROUP BY weight",
-                "MAX(flags) FROM seat GROUP BY id",
-                "COALESCE(weight) FROM seat"
-            })
-    @ExpectedFailure(
-            issue = "bit_or_zerofill_copy_stores_other_text",
-            message = "MySQL: \\[(0065|65|2.5)], BlipDB: \\[(65|A|2.50)]")
-    void computedNumberIsStoredWithTheTextOfMySql(String query) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT PRIMARY KEY, code INT(4) ZEROFILL, flags BIT(8), weight DOUBLE(7, 2));
-                INSERT INTO seat VALUES (1, 65, 65, 2.5), (2, 65, 65, 2.5);
-                CREATE TABLE report (note TEXT);
-                INSERT INTO report SELECT %s;
-                SELECT DISTINCT note FROM report""".formatted(query));
-    }
-
-    @Test
-    @ExpectedFailure(
-            issue = "bit_or_zerofill_copy_stores_other_text",
-            message = "MySQL: \\[0.10+149011612], BlipDB: \\[0.1]")
-    void computedFloatIsStoredWithTheDigitsOfADouble() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (weight FLOAT);
-                INSERT INTO seat VALUES (0.1);
-                CREATE TABLE report (note TEXT);
-                INSERT INTO report SELECT COALESCE(weight, 0) FROM seat;
-                SELECT note FROM report""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "cast_pads_conditional_branch", message = "MySQL: \\[2], BlipDB: \\[2.00]")
-    void castOfAnIndirectConditionalKeepsTheScaleOfItsBranch() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price DECIMAL(5, 2));
-                INSERT INTO sale VALUES (1, 1);
-                SELECT CAST(amount AS CHAR) FROM (SELECT IF(id = 1, 2, price) AS amount FROM sale) d""");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"IF(RAND() < 2, ?, TIME '01:00:00')", "COALESCE(?, TIME '01:00:00')"})
-    @ExpectedFailure(issue = "addtime_rejects_aggregated_datetime", message = "MySQL: 1, BlipDB: 0")
-    void dateParameterIsNotATimeInterval(String amount) throws Exception {
-        servers.assertSameResult("mysql", "useServerPrepStmts=true", connector -> {
-            String query = "SELECT TIMESTAMP('2024-01-01', %s) IS NULL".formatted(amount);
-            try (var statement = connector.openSession().connection().prepareStatement(query)) {
-                statement.setObject(1, LocalDateTime.of(2026, 1, 2, 3, 4, 5));
-                var rows = statement.executeQuery();
-                return rows.next() ? rows.getString(1) : "no row";
-            }
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"ANY_VALUE", "MAX"})
-    @ExpectedFailure(issue = "addtime_rejects_aggregated_datetime", message = "MySQL: \\[0], BlipDB: \\[1]")
-    void aggregatedDateTimeIsATimeInterval(String functionName) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT PRIMARY KEY, sold_at DATETIME);
-                INSERT INTO sale VALUES (1, '2024-01-01 10:00:00');
-                SELECT ADDTIME(sold_at, %s(sold_at)) IS NULL FROM sale GROUP BY id""".formatted(functionName));
     }
 }

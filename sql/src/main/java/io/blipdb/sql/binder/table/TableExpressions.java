@@ -13,6 +13,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -87,8 +88,8 @@ public final class TableExpressions {
 
     /** Binds the {@code condition} of {@code view} to rows of its base table. */
     public static Expression bindViewCondition(ExpressionNode condition, View view, List<Column> columns) {
-        return bindNode(
-                condition, columns, view.getReportedCollation(), view.invokerSecurity() ? null : view.definer());
+        return StoredDefinitions.readDefinition(() -> bindNode(
+                condition, columns, view.getReportedCollation(), view.invokerSecurity() ? null : view.definer()));
     }
 
     private static Expression bindNode(

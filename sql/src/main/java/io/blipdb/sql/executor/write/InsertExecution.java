@@ -137,7 +137,9 @@ final class InsertExecution {
     private void updateDuplicate(
             RowUpdate update, StoredRow existing, @Nullable Object[] rejectedRow, RowOrigin origin) {
         context.startRow(
-                origin == RowOrigin.SINGLE_INSERT ? RowOrigin.SINGLE_INSERT_UPDATE : RowOrigin.UPDATE,
+                origin == RowOrigin.SINGLE_INSERT || plan.source() instanceof QuerySource
+                        ? RowOrigin.NULL_REJECTING_UPDATE
+                        : RowOrigin.UPDATE,
                 context.getRowNumber());
         System.arraycopy(existing.values(), 0, frame, update.assignments().frameOffset(), rejectedRow.length);
         AttachedRow.INSERTED.attachTo(frame, rejectedRow);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -15,6 +15,7 @@ import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.MemberText;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
+import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
@@ -68,11 +69,10 @@ public final class Casts {
                         Operand.asDouble(operand),
                         (value, _) -> target.kind() == TypeKind.FLOAT ? roundToFloat(value) : value);
             case STRING -> {
-                // The selected branch keeps its own scale, and a BIT value its bytes.
-                Expression source =
-                        operand instanceof CaseSelection && operand.type().isNumeric()
-                                ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
-                                : operand;
+                // A computed number has the text that a string function reads, and a BIT value its bytes.
+                Expression source = operand.type().isNumeric() && !(operand instanceof RowValue)
+                        ? Coercions.coerceTo(operand, SqlType.LONGBLOB)
+                        : operand;
                 yield derivation.apply(
                         Operand.asValue(source),
                         (value, context) -> toCharacters(value, source.type(), target, hasLength, context));
@@ -164,6 +164,10 @@ public final class Casts {
                 (String) requireNonNull(Conversions.convert(value, source, target, context)));
         byte[] bytes = Conversions.isByteString(source) ? Conversions.toBytes(value, source, context) : null;
         if (bytes != null && !Arrays.equals(bytes, characterSet.encode(text))) {
+            if (characterSet == CharacterSet.ASCII) {
+                // MySQL accepts any byte as ascii, which a string cannot hold.
+                throw RefusedOperands.NON_ASCII_BYTE.createError();
+            }
             context.reportInvalidData(
                     ErrorCode.INVALID_CHARACTER_STRING,
                     characterSet.getName(),

@@ -21,6 +21,7 @@ import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.IrregularDate;
 import io.blipdb.sql.type.convert.NumericConversions;
 import io.blipdb.sql.type.convert.TemporalConversions;
+import io.blipdb.sql.type.convert.TemporalParser;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -96,7 +97,9 @@ final class ColumnConstants {
 
     private Duration toTime(Object value, EvaluationContext context) {
         String text = Conversions.toUnquotedText(value, source, context);
-        if (!text.isBlank() && storeValue(value, source, context) instanceof Duration time) {
+        // A column stores midnight for some text that is no time.
+        boolean isTime = !source.isString() || TemporalParser.parseTime(text, context.getTimeZone()) != null;
+        if (isTime && storeValue(value, source, context) instanceof Duration time) {
             return time;
         }
         if (source.isNumeric()) {

@@ -2,8 +2,10 @@ package io.blipdb.sql.expression.operator;
 
 import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Collations;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.List;
@@ -28,9 +30,14 @@ public final class Conditionals {
         List<Expression> alternatives = operands.stream()
                 .map(operand -> Coercions.coerceResult(operand, type))
                 .toList();
+        List<Expression> checkedLiterals = Collations.checkLiterals(operands, type);
         return Derivation.of(type)
+                .withTextOf(operands)
+                .withDoubleText()
+                .withPlaceholderResult(ParameterValue.isAmongResults(operands))
                 .withNullable(alternatives.stream().allMatch(Expression::nullable))
                 .build(operands, (row, context) -> {
+                    Collations.evaluateChecks(checkedLiterals, row, context);
                     Object value = null;
                     for (int i = 0; value == null && i < alternatives.size(); i++) {
                         value = alternatives.get(i).evaluate(row, context);

@@ -57,13 +57,14 @@ enum NumericOperator {
             return null;
         }
         BigDecimal result = switch (this) {
-            case ADD -> left.add(right);
-            case SUBTRACT -> left.subtract(right);
-            case MULTIPLY -> Decimals.limitScale(left.multiply(right));
+            case ADD -> Decimals.add(left, right);
+            case SUBTRACT -> Decimals.removeZeroFraction(left.subtract(right));
+            case MULTIPLY -> Decimals.removeZeroFraction(Decimals.limitScale(left.multiply(right)));
             case DIVIDE -> Decimals.divide(left, right);
             case INTEGER_DIVIDE -> left.divide(right, 0, RoundingMode.DOWN);
             case MODULO ->
-                left.subtract(left.divide(right, 0, RoundingMode.DOWN).multiply(right));
+                Decimals.removeZeroFraction(
+                        left.subtract(left.divide(right, 0, RoundingMode.DOWN).multiply(right)));
         };
         if (!resultType.isInteger()) {
             if (result.precision() - result.scale() > Decimals.MAX_INTERMEDIATE_DIGITS) {

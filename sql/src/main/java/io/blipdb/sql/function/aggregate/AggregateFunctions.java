@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.operator.BitwiseOperators;
@@ -76,11 +77,17 @@ public final class AggregateFunctions {
         List<Expression> arguments = call.arguments().stream()
                 .map(argument -> argument instanceof CaseSelection selection
                                 && !selection.variability().isFixedInStatement()
-                                && !selection.hasPlaceholderResult()
-                        ? Coercions.roundToScale(argument)
+                                && selection.type().isNumeric()
+                        ? hideBranches(Coercions.roundToScale(argument))
                         : argument)
                 .toList();
         return new Call(call.name(), arguments, call.connectionCollation(), call.hasSession(), call.definer());
+    }
+
+    private static Expression hideBranches(Expression selection) {
+        return Derivation.of(selection.type())
+                .withInheritedNullability()
+                .build(List.of(selection), selection::evaluate);
     }
 
     /** SUM and AVG remove duplicate numbers, as rounded to their type, and not duplicate strings. */

@@ -22,7 +22,7 @@ final class DecimalSumAccumulator implements InvertibleAccumulator {
     public long addRow(@Nullable Object[] row, EvaluationContext context) {
         BigDecimal value = operand.evaluate(row, context);
         if (value != null) {
-            sum = sum.add(value);
+            sum = Decimals.add(sum, value);
             valueCount++;
         }
         return 0;

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -124,8 +125,8 @@ public final class EncodingFunctions {
         return call.deriveText(MAX_RADIX_DIGITS)
                 .apply(
                         Operand.asString(digits, Collation.DEFAULT),
-                        call.asLong(1),
-                        call.asLong(2),
+                        asInt(call, 1),
+                        asInt(call, 2),
                         (text, sourceRadix, targetRadix, _) -> {
                             if (text.isEmpty() || !isValidRadix(sourceRadix) || !isValidRadix(targetRadix)) {
                                 return null;
@@ -139,6 +140,16 @@ public final class EncodingFunctions {
                                             ? Long.toString(bits, -targetRadix.intValue())
                                             : Long.toUnsignedString(bits, targetRadix.intValue()));
                         });
+    }
+
+    /** MySQL reads only the low 32 bits of such an argument. */
+    private static Operand<Long> asInt(Call call, int index) {
+        return call.asLong(index).map((value, _) -> {
+            if (value != value.intValue()) {
+                throw RefusedOperands.ARGUMENT_BEYOND_32_BITS.createError();
+            }
+            return value;
+        });
     }
 
     private static boolean isValidRadix(long radix) {
@@ -219,7 +230,7 @@ public final class EncodingFunctions {
                 .mapCached((name, _) -> SqlLocale.forName(name))
                 .orElse(SqlLocale.DEFAULT);
         return call.deriveText(call.getDisplayLength(0) * 2 + SqlType.MAX_DECIMAL_SCALE)
-                .apply(call.asDecimal(0), call.asLong(1), locale, (number, digits, separators, _) -> {
+                .apply(call.asDecimal(0), asInt(call, 1), locale, (number, digits, separators, _) -> {
                     int scale = Math.clamp(digits, 0, SqlType.MAX_DECIMAL_SCALE);
                     BigDecimal rounded = number.setScale(scale, rounding);
                     boolean isNegativeZero = isDouble && number.signum() < 0 && rounded.signum() == 0;
@@ -229,7 +240,7 @@ public final class EncodingFunctions {
 
     private static long getMaxBytes(Call call) {
         return call.getDisplayLength(0)
-                * call.resolveCollation(0).getCharacterSet().getMaxBytesPerCharacter();
+                * call.resolveCollationFrom(0).getCharacterSet().getMaxBytesPerCharacter();
     }
 
     static Derivation deriveBytes(long lengthBytes) {

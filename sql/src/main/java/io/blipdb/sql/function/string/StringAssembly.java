@@ -41,6 +41,7 @@ public final class StringAssembly {
     private static Expression bindConcat(Call call) {
         Collation collation = call.resolveCollationFrom(0);
         return deriveString(sumLengths(call), collation)
+                .withTextOf(call.arguments())
                 .apply(
                         Operand.ofAll(call.asStringsFrom(0, collation)),
                         (parts, context) -> joinParts(call, collation, "", parts, context));
@@ -49,6 +50,7 @@ public final class StringAssembly {
     private static Expression bindConcatWithSeparator(Call call) {
         Collation collation = call.resolveCollationFrom(0);
         return deriveString(sumLengths(call) + call.getDisplayLength(0) * (call.size() - 3), collation)
+                .withTextOf(call.arguments())
                 .apply(
                         call.asResultString(0, collation),
                         Operand.ofNonNull(call.asStringsFrom(1, collation)),
@@ -148,34 +150,39 @@ public final class StringAssembly {
         Collation collation = call.resolveCollationFrom(1);
         Operand<Long> selector = call.asLong(0);
         List<Operand<String>> choices = call.asStringsFrom(1, collation);
-        return deriveString(sumLengths(call), collation).build(call.arguments(), (row, context) -> {
-            Long position = selector.evaluate(row, context);
-            return position == null || position < 1 || position > choices.size()
-                    ? null
-                    : choices.get(position.intValue() - 1).evaluate(row, context);
-        });
+        return deriveString(sumLengths(call), collation)
+                .withTextOf(call.arguments().subList(1, call.size()))
+                .build(call.arguments(), (row, context) -> {
+                    Long position = selector.evaluate(row, context);
+                    return position == null || position < 1 || position > choices.size()
+                            ? null
+                            : choices.get(position.intValue() - 1).evaluate(row, context);
+                });
     }
 
     private static Expression bindMakeSet(Call call) {
         Collation collation = call.resolveCollationFrom(1);
         Operand<Long> selector = Operand.asBits(call.get(0));
         List<Operand<String>> choices = call.asStringsFrom(1, collation);
-        return deriveString(sumLengths(call) + call.size(), collation).build(call.arguments(), (row, context) -> {
-            Long bits = selector.evaluate(row, context);
-            if (bits == null) {
-                return null;
-            }
-            List<String> members = new ArrayList<>();
-            for (int i = 0; i < Math.min(choices.size(), Long.SIZE); i++) {
-                String member = (bits & (1L << i)) == 0 ? null : choices.get(i).evaluate(row, context);
-                if (member != null) {
-                    members.add(member);
-                }
-            }
-            return call.checkResultLength(countJoinedBytes(collation, ",", members), context)
-                    ? String.join(",", members)
-                    : null;
-        });
+        return deriveString(sumLengths(call) + call.size(), collation)
+                .withTextOf(call.arguments().subList(1, call.size()))
+                .build(call.arguments(), (row, context) -> {
+                    Long bits = selector.evaluate(row, context);
+                    if (bits == null) {
+                        return null;
+                    }
+                    List<String> members = new ArrayList<>();
+                    for (int i = 0; i < Math.min(choices.size(), Long.SIZE); i++) {
+                        String member =
+                                (bits & (1L << i)) == 0 ? null : choices.get(i).evaluate(row, context);
+                        if (member != null) {
+                            members.add(member);
+                        }
+                    }
+                    return call.checkResultLength(countJoinedBytes(collation, ",", members), context)
+                            ? String.join(",", members)
+                            : null;
+                });
     }
 
     private static Expression bindExportSet(Call call) {

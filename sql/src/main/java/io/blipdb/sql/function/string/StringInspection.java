@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Collations;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -180,6 +181,7 @@ public final class StringInspection {
     }
 
     private static Collation getCollation(Call call) {
+        Collations.refuseMalformedText(call.get(0));
         return Objects.requireNonNullElse(CommonTypes.findCollation(call.getType(0)), Collation.BINARY);
     }
 

@@ -86,9 +86,11 @@ public final class CalendarFunctions {
 
     private static @Nullable LocalDate findLastDay(LocalDate date) {
         int month = PartialDates.getMonth(date);
-        return month == 0
-                ? null
-                : YearMonth.of(PartialDates.getYear(date), month).atEndOfMonth();
+        if (month == 0) {
+            return null;
+        }
+        LocalDate lastDay = YearMonth.of(PartialDates.getYear(date), month).atEndOfMonth();
+        return Temporals.isLeapDayOfYearZero(lastDay) ? lastDay.minusDays(1) : lastDay;
     }
 
     private static long toDayNumber(LocalDateTime value) {

@@ -63,6 +63,8 @@ public final class DateFormatting {
                             "INTERNAL",
                             "%Y%m%d%H%i%s"));
 
+    private static final String DAY_NUMBER_SPECIFIERS = "aWjUuVvXxw";
+
     private DateFormatting() {}
 
     public static void registerAll(FunctionRegistry registry) {
@@ -139,6 +141,9 @@ public final class DateFormatting {
     }
 
     private static String formatDateField(char specifier, LocalDate date, SqlLocale locale) {
+        if (DAY_NUMBER_SPECIFIERS.indexOf(specifier) >= 0) {
+            Temporals.refuseYearZero(date);
+        }
         return switch (specifier) {
             case 'a', 'W' -> locale.getDayName(date.getDayOfWeek(), specifier == 'a');
             case 'b', 'M' -> locale.getMonthName(date.getMonth(), specifier == 'b');

@@ -96,6 +96,7 @@ public final class FormattedDateParser {
     private LocalDate createDate(EvaluationContext context) {
         if (week >= 0 && dayOfWeek > 0) {
             checkMatch(yearSpecifier == "YYXx".charAt(weekMode));
+            Temporals.refuseYearZero(LocalDate.of(year, 1, 1));
             return Weeks.getDate(year, week, DayOfWeek.of(dayOfWeek), weekMode);
         }
         IrregularDate irregular = dayOfYear > 0 ? null : IrregularDate.ofFields(year, month, day);
@@ -107,9 +108,12 @@ public final class FormattedDateParser {
             }
             return ZeroDates.DATE;
         }
+        if (dayOfYear > 0) {
+            Temporals.refuseYearZero(LocalDate.of(year, 1, 1));
+        }
         LocalDate date =
                 dayOfYear > 0 ? LocalDate.of(year, 1, 1).plusDays(dayOfYear - 1L) : LocalDate.of(year, month, day);
-        checkMatch(date.getYear() <= Temporals.MAX_YEAR);
+        checkMatch(date.getYear() <= Temporals.MAX_YEAR && !Temporals.isLeapDayOfYearZero(date));
         return date;
     }
 

@@ -96,6 +96,8 @@ public final class IntervalArithmetic {
         LocalDateTime sum = start.plus(
                 step.unit() == ChronoUnit.MONTHS ? Math.clamp(step.amount(), -MAX_MONTHS, MAX_MONTHS) : step.amount(),
                 step.unit());
+        Temporals.refuseYearZero(start.toLocalDate());
+        Temporals.refuseYearZero(sum.toLocalDate());
         if (sum.getYear() >= 0 && sum.getYear() <= Temporals.MAX_YEAR) {
             return sum;
         }

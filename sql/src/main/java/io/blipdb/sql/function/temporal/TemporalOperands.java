@@ -38,7 +38,8 @@ final class TemporalOperands {
             if (irregular != null && irregular.hasZeroPart()) {
                 throw irregular.createError();
             }
-            return TemporalConversions.isNumber(source) && NumericConversions.toDouble(value, source, context) == 0
+            return TemporalConversions.isNumber(source)
+                            && Math.floor(NumericConversions.toDouble(value, source, context)) == 0
                     ? ZeroDates.DATETIME
                     : TemporalConversions.toDateTime(value, source, context);
         });

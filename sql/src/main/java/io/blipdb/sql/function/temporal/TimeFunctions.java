@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.temporal;
 
+import com.google.common.collect.Comparators;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
@@ -20,12 +22,15 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that build, add or subtract TIME values. */
 public final class TimeFunctions {
     private static final int MAX_TEXT_LENGTH = 29;
     private static final BigDecimal SECONDS_PER_MINUTE = BigDecimal.valueOf(60);
+
+    private static final Pattern NONZERO_DATE_AND_HOUR = Pattern.compile("^[^T1-9]*+[1-9][^T]*+T\\d");
 
     private TimeFunctions() {}
 
@@ -90,7 +95,7 @@ public final class TimeFunctions {
             if (call.getType(index).family() == TypeFamily.STRING
                     && call.getType(1 - index).hasDate()) {
                 scale = Math.max(scale, FractionScales.getDateOrTimeScale(operands[index]));
-                operands[index] = ParameterValue.normalizeIsoText(operands[index]);
+                operands[index] = ParameterValue.normalizeIsoText(operands[index], NONZERO_DATE_AND_HOUR.asPredicate());
             }
         }
         return Derivation.of(SqlType.ofTime(scale))
@@ -101,7 +106,7 @@ public final class TimeFunctions {
     }
 
     private static Expression bindAddition(Call call, Operand<Duration> amount) {
-        Operand<Object> start = TemporalOperands.asDateTimeOrTime(call.get(0));
+        Operand<Object> start = asStart(call.get(0));
         if (call.getType(0).isTemporal()) {
             int scale = ParameterValue.isPlaceholder(call.get(1)) ? SqlType.MAX_TEMPORAL_SCALE : getMaxScale(call);
             return Derivation.of(SqlType.of(call.getType(0).hasDate() ? TypeKind.DATETIME : TypeKind.TIME, 0, scale))
@@ -114,6 +119,19 @@ public final class TimeFunctions {
                         (value, time, context) -> TemporalOperands.formatResult(addTime(value, time, context)));
     }
 
+    /** MySQL takes a placeholder as a TIME, and keeps its date only for some readers of the sum. */
+    private static Operand<Object> asStart(Expression argument) {
+        Operand<Object> start = TemporalOperands.asDateTimeOrTime(argument);
+        return !ParameterValue.isPlaceholder(argument)
+                ? start
+                : start.map((value, _) -> {
+                    if (value instanceof LocalDateTime) {
+                        throw RefusedOperands.TIME_ADDED_TO_DATE_PARAMETER.createError();
+                    }
+                    return value;
+                });
+    }
+
     private static @Nullable Object addTime(Object start, Duration amount, EvaluationContext context) {
         if (start instanceof LocalDateTime dateTime) {
             return IntervalArithmetic.addToDateTime(
@@ -124,6 +142,9 @@ public final class TimeFunctions {
 
     private static @Nullable Duration subtractTimes(Object end, Object start, EvaluationContext context) {
         if (end instanceof LocalDateTime to && start instanceof LocalDateTime from) {
+            if (!from.toLocalDate().equals(to.toLocalDate())) {
+                Temporals.refuseYearZero(Comparators.min(from, to).toLocalDate());
+            }
             return TemporalConversions.clampTime(Temporals.toTime(ChronoUnit.MICROS.between(from, to)), context);
         }
         return end instanceof Duration to && start instanceof Duration from

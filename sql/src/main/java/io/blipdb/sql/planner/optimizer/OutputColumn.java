@@ -1,12 +1,16 @@
 package io.blipdb.sql.planner.optimizer;
 
 import com.google.common.collect.Comparators;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.LazyValue;
+import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -54,10 +58,27 @@ public final class OutputColumn {
         return expression;
     }
 
-    /** Lets a DECIMAL item keep the digits beyond its scale, unless the block itself uses its value. */
+    /** Lets a DECIMAL item keep the digits beyond its scale. If the block itself uses its value, or it is constant, they are refused. */
     void disableRounding() {
-        if (stage == Stage.LAST) {
+        if (stage == Stage.LAST && !unroundedExpression.variability().isFixedInStatement()) {
             expression = unroundedExpression;
+        } else {
+            refuseRounding();
+        }
+    }
+
+    /** Makes a DECIMAL value with digits beyond its scale error 1235. */
+    void refuseRounding() {
+        SqlType type = unroundedExpression.type();
+        if (type.kind() == TypeKind.DECIMAL && (isComputed() || inputColumns == null)) {
+            expression = Derivation.of(type)
+                    .withInheritedNullability()
+                    .apply(Operand.asDecimal(unroundedExpression), (value, _) -> {
+                        if (value.scale() > type.scale()) {
+                            throw RefusedOperands.QUOTIENT_IN_TEXT_UNION.createError();
+                        }
+                        return value;
+                    });
         }
     }
 

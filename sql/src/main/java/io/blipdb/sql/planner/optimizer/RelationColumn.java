@@ -6,9 +6,11 @@ import io.blipdb.sql.expression.RowValue;
 
 /** A column of a {@link Relation} and the frame slot that holds its value. */
 public record RelationColumn(ResultColumn description, int slot, Coercibility coercibility) {
-    /** A column of a nested query keeps only a coercibility that yields to that of a table's column. */
+    /** A column of a nested query keeps only NONE, or a coercibility that yields to that of a table's column. */
     public RelationColumn {
-        coercibility = coercibility.yieldsToColumn() ? coercibility : Coercibility.IMPLICIT;
+        coercibility = coercibility.yieldsToColumn() || coercibility == Coercibility.NONE
+                ? coercibility
+                : Coercibility.IMPLICIT;
     }
 
     public RelationColumn(ResultColumn description, int slot) {

@@ -2,10 +2,8 @@ package io.blipdb.sql.planner.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;
@@ -18,11 +16,11 @@ import io.blipdb.sql.executor.operator.MultisetFilter;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Collations;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.expression.operator.Casts;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
@@ -33,10 +31,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -61,7 +57,7 @@ public final class SetRelation implements Relation {
         List<RelationColumn> firstColumns = operands.getFirst().getColumns();
         operands.forEach(operand -> requireColumnCount(operand, firstColumns.size()));
         for (RelationColumn first : firstColumns) {
-            requireCompatibleCollations(columns.size());
+
             SqlType type = first.description().type();
             boolean nullable = first.description().nullable();
             for (Relation operand : operands.subList(1, operands.size())) {
@@ -70,15 +66,13 @@ public final class SetRelation implements Relation {
                 nullable |= column.nullable();
             }
             int position = columns.size();
-            if (type.family() == TypeFamily.STRING) {
-                operands.stream()
-                        .filter(SetRelation::streamsItems)
-                        .forEach(operand ->
-                                ((QueryBlock) operand).outputs().get(position).disableRounding());
+            if (type.isString()) {
+                operands.forEach(operand -> UnionConversions.keepDigits(operand, position));
             }
             List<RowValue> values = operands.stream()
                     .map(operand -> operand.getColumns().get(position).toValue())
                     .toList();
+            requireCompatibleCollations(values);
             Coercibility strongest = Collections.min(Lists.transform(values, RowValue::coercibility));
             columns.add(new RelationColumn(
                     new ResultColumn(
@@ -105,21 +99,16 @@ public final class SetRelation implements Relation {
                 : type;
     }
 
-    /** Only table columns are checked, because a result column does not tell how strong any other's collation is. */
-    private void requireCompatibleCollations(int position) {
-        Set<Collation> collations = new HashSet<>();
-        for (Relation operand : operands) {
-            ResultColumn column = operand.getColumns().get(position).description();
-            if (column.origin() == null
-                    || column.origin().databaseName().isEmpty()
-                    || !column.type().isString()) {
-                return;
-            }
-            collations.add(column.type().collation());
-        }
-        if (collations.stream()
-                .noneMatch(candidate -> collations.stream()
-                        .allMatch(other -> CommonTypes.findCommonCollation(candidate, other) == candidate))) {
+    /** A COLLATE clause in any operand decides the collation. */
+    private void requireCompatibleCollations(List<RowValue> values) {
+        boolean hasConflict = Collations.hasConflict(values)
+                || values.stream()
+                        .anyMatch(value -> value.coercibility() == Coercibility.NONE
+                                && value.type().family() == TypeFamily.STRING);
+        if (hasConflict
+                && !StoredDefinitions.isReading()
+                && values.stream()
+                        .noneMatch(value -> state.getExplicitCollationSlots().get(value.index()))) {
             throw new SqlException(ErrorCode.CANT_AGGREGATE_NCOLLATIONS, "UNION");
         }
     }
@@ -153,15 +142,36 @@ public final class SetRelation implements Relation {
 
     /** Returns whether a string of {@code row} is compared with this UNION in another collation than with one of its operands. */
     public boolean changesComparisonCollation(List<Expression> row) {
-        for (Relation operand : listUnionOperands()) {
-            for (int position = 0; position < Math.min(row.size(), columns.size()); position++) {
-                Expression value = row.get(position);
-                Expression own = operand.getColumns().get(position).toValue();
-                Expression common = columns.get(position).toValue();
-                if (value.type().isString()
+        return changesComparison(
+                row,
+                (value, own, common) -> value.type().isString()
                         && own.type().isString()
                         && Coercions.resolveResultCollation(List.of(value, own), Collation.DEFAULT)
-                                != Coercions.resolveResultCollation(List.of(value, common), Collation.DEFAULT)) {
+                                != Coercions.resolveResultCollation(List.of(value, common), Collation.DEFAULT));
+    }
+
+    /** Returns whether this UNION turns a number, date or time into text, which a value of {@code row} is compared with otherwise. */
+    public boolean changesComparisonType(List<Expression> row) {
+        return changesComparison(
+                row,
+                (value, own, common) -> common.type().isString()
+                        && (own.type().isTemporal()
+                                ? value.type().kind() != TypeKind.NULL
+                                : own.type().isNumeric() && value.type().isString()));
+    }
+
+    /** Compares {@code value} with the {@code own} column of an operand, and with the {@code common} column of the UNION. */
+    private interface ComparisonChange {
+        boolean isChanged(Expression value, Expression own, Expression common);
+    }
+
+    private boolean changesComparison(List<Expression> row, ComparisonChange change) {
+        for (Relation operand : listUnionOperands()) {
+            for (int position = 0; position < Math.min(row.size(), columns.size()); position++) {
+                if (change.isChanged(
+                        row.get(position),
+                        operand.getColumns().get(position).toValue(),
+                        columns.get(position).toValue())) {
                     return true;
                 }
             }
@@ -227,69 +237,14 @@ public final class SetRelation implements Relation {
 
     private List<Projection.Computation> listConversions(Relation operand) {
         List<Projection.Computation> computations = new ArrayList<>();
-        for (RowValue value : operand.getValues()) {
-            RelationColumn target = columns.get(computations.size());
-            SqlType type = target.description().type();
-            boolean keepsDigits = type.family() == TypeFamily.STRING && streamsItems(operand);
-            boolean keepsFormat = type.isLargeObject() && isColumnCopy(operand, computations.size());
-            Expression source = keepsDigits ? value : state.roundIfAggregate(value);
-            if (type.isLargeObject() && isStreamedDouble(operand, computations.size())) {
-                source = Coercions.coerceTo(source, SqlType.DOUBLE);
-            }
-            computations.add(new Projection.Computation(target.slot(), convertValue(source, type, keepsFormat)));
+        for (int position = 0; position < columns.size(); position++) {
+            RelationColumn target = columns.get(position);
+            computations.add(new Projection.Computation(
+                    target.slot(),
+                    new UnionConversions(state, operand, position)
+                            .convertTo(target.description().type())));
         }
         return computations;
-    }
-
-    /** MySQL makes columns of the results of a set operation, and of a grouped MIN or MAX. */
-    private boolean isColumnCopy(Relation operand, int position) {
-        RelationColumn column = operand.getColumns().get(position);
-        return !operand.isQueryBlock()
-                || column.description().isColumnCopy()
-                || (hasGroupKeys(operand) && state.getExtremumOutputSlots().get(column.slot()));
-    }
-
-    /** Only a column, also of a temporary table, pads a DOUBLE to its scale. */
-    private static boolean isStreamedDouble(Relation operand, int position) {
-        ResultColumn column = operand.getColumns().get(position).description();
-        return column.type().kind() == TypeKind.DOUBLE
-                && column.origin() == null
-                && streamsItems(operand)
-                && !hasGroupKeys(operand);
-    }
-
-    private static boolean hasGroupKeys(Relation operand) {
-        return operand instanceof QueryBlock block
-                && block.grouping() != null
-                && !block.grouping().keys().isEmpty();
-    }
-
-    /** Returns whether MySQL computes the items of {@code operand} without a temporary table, which would round them. */
-    private static boolean streamsItems(Relation operand) {
-        return operand instanceof QueryBlock block
-                && !block.distinct()
-                && block.windows().isEmpty();
-    }
-
-    /**
-     * As in an assignment, the text of a number has all its computed digits that fit {@code type}, and a display format
-     * only if {@code keepsFormat}.
-     */
-    private static Expression convertValue(Expression value, SqlType type, boolean keepsFormat) {
-        if (type.kind() == TypeKind.BINARY) {
-            return Casts.createCast(value, type, true);
-        }
-        SqlType source = type.isString() && !keepsFormat ? value.type().withoutDisplayFormat() : value.type();
-        if (type.family() == TypeFamily.STRING
-                && source.kind() == TypeKind.DECIMAL
-                && source.equals(source.withoutDisplayFormat())) {
-            int maxLength = Ints.saturatedCast(type.length());
-            return Derivation.of(type)
-                    .apply(
-                            Operand.asDecimal(value),
-                            (number, _) -> Ascii.truncate(number.toPlainString(), maxLength, ""));
-        }
-        return Coercions.coerceTo(Coercions.coerceTo(value, source), type);
     }
 
     /** A key condition applies to an operand's column only if no conversion lies between them. */

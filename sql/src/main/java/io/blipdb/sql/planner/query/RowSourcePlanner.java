@@ -19,6 +19,7 @@ import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.Sort;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.OrderItem;
@@ -128,7 +129,7 @@ public final class RowSourcePlanner {
             return false;
         }
         state.getContext().recordTableName(name, view.view().name());
-        addViewDefinition(view, reference);
+        var _ = StoredDefinitions.readDefinition(() -> addViewDefinition(view, reference));
         readsColumns = false;
         presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
         return true;

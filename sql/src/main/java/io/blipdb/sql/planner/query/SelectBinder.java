@@ -22,6 +22,7 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Binds the clauses of one SELECT, each after those that it can refer to. */
 final class SelectBinder {
@@ -55,10 +56,13 @@ final class SelectBinder {
             from.getTables().forEach(SourceTable::markOuterJoined);
         }
         scope.getWindows().addNamedWindows(select.windows());
-        // MySQL's temporary tables, for DISTINCT and grouping, give each column one scale.
-        items.setKeepsBranchScales(scope.getState().isClientBlock(select)
-                && !select.distinct()
-                && select.groupBy().isEmpty());
+        items.setItemTypes(new ItemTypes(
+                scope,
+                select,
+                Stream.concat(
+                                items.getNodes().stream(),
+                                query.orderBy().stream().map(OrderItem::expression))
+                        .toList()));
         if (scope.getState().isClientBlock(select)) {
             items.getNodes().forEach(scope.getState().getContext().getParameterDerivation()::markSelectItem);
         }

@@ -42,15 +42,14 @@ final class SelectList {
     private final List<OutputColumn> outputs = new ArrayList<>();
 
     private final List<Conjunct.Operand> unroundedValues = new ArrayList<>();
-    private boolean keepsBranchScales;
+    private @Nullable ItemTypes itemTypes;
 
     SelectList(BlockScope scope) {
         this.scope = scope;
     }
 
-    /** Makes an item that is a DECIMAL CASE or IF display the scale of the selected branch. */
-    void setKeepsBranchScales(boolean keepsBranchScales) {
-        this.keepsBranchScales = keepsBranchScales;
+    void setItemTypes(ItemTypes itemTypes) {
+        this.itemTypes = itemTypes;
     }
 
     void addItem(SelectItem item) {
@@ -124,15 +123,19 @@ final class SelectList {
 
     /** Records the bound form of the next item, which reads {@code inputColumns}. */
     void addOutput(Conjunct.Operand bound, Set<TableColumn> inputColumns, boolean isRounded) {
-        Expression expression = isRounded ? Coercions.materialize(bound.expression()) : bound.expression();
+        Expression value = itemTypes == null
+                ? bound.expression()
+                : itemTypes.convertItem(nodes.get(outputs.size()), bound.expression());
+        Expression expression = isRounded ? Coercions.materialize(value) : value;
         unroundedValues.add(bound);
-        if (keepsBranchScales
-                && bound.expression() instanceof CaseSelection selection
-                && selection.type().kind() == TypeKind.DECIMAL) {
+        if (itemTypes != null
+                && value instanceof CaseSelection selection
+                && selection.type().kind() == TypeKind.DECIMAL
+                && itemTypes.keepsBranchScales(selection)) {
             expression = selection.keepBranchScales();
         }
-        int slot = expression instanceof RowValue value && (bound.dependencies() & Dependencies.OUTER) == 0
-                ? value.index()
+        int slot = expression instanceof RowValue column && (bound.dependencies() & Dependencies.OUTER) == 0
+                ? column.index()
                 : scope.getState().allocateSlot();
         if (!isRounded && !Coercions.materialize(expression).equals(expression)) {
             scope.getState().getUnroundedSlots().set(slot);
@@ -155,8 +158,7 @@ final class SelectList {
         if (nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall) {
             scope.getState().getGroupFunctionOutputSlots().set(slot);
         }
-        if (nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall call
-                && (call.name().equalsIgnoreCase("MIN") || call.name().equalsIgnoreCase("MAX"))) {
+        if (nodes.get(outputs.size()) instanceof ExpressionNode.AggregateCall call && ItemTypes.isExtremum(call)) {
             scope.getState().getExtremumOutputSlots().set(slot);
         }
         ResultColumn description = new ResultColumn(
@@ -169,7 +171,7 @@ final class SelectList {
         outputs.add(new OutputColumn(
                 new RelationColumn(description, slot, expression.coercibility()),
                 expression,
-                bound.expression(),
+                value,
                 isDeterministic ? inputColumns : null,
                 ExpressionNodes.containsMatch(
                         nodes.get(outputs.size()),

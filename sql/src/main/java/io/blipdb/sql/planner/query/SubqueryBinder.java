@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.DerivedType.Usage;
@@ -10,6 +11,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.expression.operator.RowInLists;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -130,7 +132,7 @@ final class SubqueryBinder {
         SubqueryPlanner planner = bindQuery(query);
         Expression value = planner.planValues(1).getFirst();
         if (!(query.body() instanceof QueryBody.Select select && select.from().isEmpty())) {
-            return Coercions.convertMembersToText(value);
+            return Coercions.removeTextFormat(Coercions.convertMembersToText(value));
         }
         if (planner.getFirstColumnType().equals(SqlType.PREDICATE)) {
             return Derivation.of(SqlType.PREDICATE).build(List.of(value), value::evaluate);
@@ -162,11 +164,18 @@ final class SubqueryBinder {
         deriveComparedType(operand, planner);
         boolean isOperandVolatile = (operands.dependencies() & Dependencies.VOLATILE) != 0;
         SetRelation union = unions.get(query);
+        boolean changesType = union != null && union.changesComparisonType(operands.value());
+        if (union != null
+                && changesType
+                && (isOperandVolatile || union.dependsOnRowOrder())
+                && !StoredDefinitions.isReading()) {
+            throw RefusedOperands.MEMBERSHIP_IN_MIXED_UNION.createError();
+        }
         if (union != null
                 && !isOperandVolatile
                 && !union.dependsOnRowOrder()
-                && union.changesComparisonCollation(operands.value())) {
-            // MySQL compares with each operand of a UNION, in the collation of that pair.
+                && (changesType || union.changesComparisonCollation(operands.value()))) {
+            // MySQL compares with each operand of a UNION, in the type and collation of that pair.
             return Logic.createOr(union.listUnionOperands().stream()
                     .map(branch -> new SubqueryPlanner(scope.getState(), branch, planner.isCorrelated())
                             .planMembership(operands.value(), false))

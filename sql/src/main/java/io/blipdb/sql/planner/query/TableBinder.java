@@ -21,6 +21,7 @@ import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.TableName;
@@ -198,7 +199,8 @@ final class TableBinder {
         }
         Relation query;
         try {
-            query = bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking));
+            query = StoredDefinitions.readDefinition(
+                    () -> bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking)));
         } catch (SqlException error) {
             throw INVALID_VIEW_CAUSES.contains(error.getCode())
                     ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)

@@ -43,8 +43,10 @@ final class WindowBinder {
 
     private record TypedFunction(WindowFunction function, SqlType type, boolean nullable) {
         TypedFunction {
-            // As in MySQL, a window function returns a BIT or YEAR value as a plain integer.
-            type = type.kind() == TypeKind.BIT || type.kind() == TypeKind.YEAR ? SqlType.BIGINT_UNSIGNED : type;
+            // As in MySQL, a window function returns a BIT, YEAR or ZEROFILL value as a plain number.
+            type = type.kind() == TypeKind.BIT || type.kind() == TypeKind.YEAR
+                    ? SqlType.BIGINT_UNSIGNED
+                    : type.withoutZerofill();
         }
     }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.write.AttachedRow;
 import io.blipdb.sql.executor.write.QuerySource;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
@@ -155,6 +157,16 @@ final class DuplicateUpdateScope implements Scope {
                         || select.items().stream()
                                 .noneMatch(item -> item instanceof SelectItem.SingleColumn single
                                         && single.expression() instanceof ExpressionNode.AggregateCall));
+        for (int index = 0; index < listedColumns.size(); index++) {
+            ResultColumn column = plan.getResultColumns().get(index);
+            if (!isStreamed
+                    && query.body() instanceof Select
+                    && column.origin() == null
+                    && listedColumns.get(index).getColumn().type().isLargeObject()
+                    && !column.type().equals(column.type().withoutDisplayFormat())) {
+                throw RefusedOperands.GROUPED_DISPLAY_FORMAT.createError();
+            }
+        }
         source = new QuerySource(
                 plan,
                 listedColumns,

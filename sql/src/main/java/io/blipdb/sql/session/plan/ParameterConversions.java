@@ -2,6 +2,7 @@ package io.blipdb.sql.session.plan;
 
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.DeferredValue;
@@ -10,6 +11,7 @@ import io.blipdb.sql.expression.DerivedType.Usage;
 import io.blipdb.sql.expression.TextConversion;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -24,6 +26,7 @@ import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.convert.TextFormat;
 import io.blipdb.sql.type.json.JsonReader;
+import io.blipdb.sql.type.json.JsonWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -126,9 +129,38 @@ final class ParameterConversions {
 
     private static Object convertOperand(String text, DerivedType derived) {
         SqlType type = derived.type();
-        return type.isNumeric() && type.family() != TypeFamily.DOUBLE
+        if (type.kind() == TypeKind.JSON) {
+            return convertDocument(text, derived.role());
+        }
+        Object converted = type.isNumeric() && type.family() != TypeFamily.DOUBLE
                 ? toExactNumber(text, derived)
                 : deferConversion(text, type);
+        return converted instanceof DeferredValue deferred ? refuseInvalidResult(deferred, text, derived) : converted;
+    }
+
+    /** MySQL lets the reader of a conditional convert a result, which matters if {@code text} is no value of the derived type. */
+    private static DeferredValue refuseInvalidResult(DeferredValue value, String text, DerivedType derived) {
+        SqlType type = derived.type();
+        return derived.role() == DerivedType.Role.OTHER
+                        || (type.isTemporal() ? isValidTemporal(text, type) : isNumber(text))
+                ? value
+                : value.refuseAs(RefusedOperands.CONDITIONAL_WITH_INVALID_PARAMETER);
+    }
+
+    /** MySQL passes on text that is no JSON, unless a conditional is read as JSON. It sends a client any text unchanged. */
+    private static Object convertDocument(String text, DerivedType.Role role) {
+        if (role != DerivedType.Role.RESULT && !JsonReader.isDocument(text)) {
+            return text;
+        }
+        return new DeferredValue(SqlType.JSON, context -> {
+            context.reserveValueMemory(text, JsonReader.estimateDocumentBytes(text));
+            JsonValue document = JsonReader.parseArgument(text, 1, "cast_as_json");
+            if (role == DerivedType.Role.SELECTED_RESULT
+                    && !JsonWriter.formatDocument(document).equals(text)) {
+                throw RefusedOperands.CONDITIONAL_WITH_JSON_PARAMETER.createError();
+            }
+            return document;
+        });
     }
 
     private static boolean isNumber(String text) {
@@ -155,21 +187,10 @@ final class ParameterConversions {
         String text = type.hasDate() && Double.isFinite(number.doubleValue())
                 ? TemporalConversions.formatNumericDate(new BigDecimal(number.toString()))
                 : TextFormat.formatValue(source, number, ZoneOffset.UTC);
-        return new DeferredValue(
-                target,
-                context -> Conversions.convert(number, source, target, context),
-                normalizeDate(number, text, type),
-                isValidTemporal(text, type));
-    }
-
-    /** Returns {@code original}, or the number YYYYMMDD if {@code type} has a date and {@code text} is one without a time. */
-    private static Object normalizeDate(Object original, String text, SqlType type) {
-        TemporalParser.Result<LocalDateTime> parsed = type.hasDate() ? TemporalParser.parseDateTime(text) : null;
-        if (parsed == null || parsed.hasTime() || parsed.isTruncated()) {
-            return original;
-        }
-        LocalDateTime date = parsed.value();
-        return date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth();
+        return refuseInvalidResult(
+                new DeferredValue(target, context -> Conversions.convert(number, source, target, context)),
+                text,
+                derived);
     }
 
     /** An unsigned integer above 2^63 - 1 arrives as a decimal too. As a row count it means all rows. */
@@ -237,25 +258,15 @@ final class ParameterConversions {
         });
     }
 
-    /** MySQL passes on text that is no JSON, and a date with a zero part under every SQL mode, so these stay text. */
+    /** MySQL passes on a date with a zero part under every SQL mode, so it stays text. */
     private static Object deferConversion(String text, SqlType type) {
-        if (type.kind() == TypeKind.JSON && JsonReader.isDocument(text)) {
-            return new DeferredValue(type, context -> {
-                context.reserveValueMemory(text, JsonReader.estimateDocumentBytes(text));
-                return JsonReader.parseArgument(text, 1, "cast_as_json");
-            });
-        }
         if ((type.family() != TypeFamily.DOUBLE && !type.isTemporal()) || (type.hasDate() && hasZeroPart(text))) {
             return text;
         }
         SqlType target = type.kind() == TypeKind.TIMESTAMP || (type.kind() == TypeKind.DATE && hasTime(text))
                 ? SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE)
                 : type;
-        return new DeferredValue(
-                target,
-                context -> Conversions.convert(text, SqlType.LONGTEXT, target, context),
-                normalizeDate(text, text, type),
-                !type.isTemporal() || isValidTemporal(text, type));
+        return new DeferredValue(target, context -> Conversions.convert(text, SqlType.LONGTEXT, target, context));
     }
 
     private static boolean isValidTemporal(String text, SqlType type) {

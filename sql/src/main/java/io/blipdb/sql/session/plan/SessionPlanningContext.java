@@ -25,10 +25,13 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -48,6 +51,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final List<byte[]> descriptorKeys = new ArrayList<>();
     private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
+    private final Map<String, SqlType> assignedTypesByVariable = new HashMap<>();
     private boolean hasLockingRead;
     private boolean usesOnlyBaseTables = true;
     private boolean dependsOnVariables;
@@ -210,7 +214,17 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public SqlType getUserVariableType(String name) {
         dependsOnVariables = true;
-        return request.state().getUserVariables().getValue(name).type();
+        SqlType type = request.state().getUserVariables().getValue(name).type();
+        return type.kind() == TypeKind.NULL
+                ? assignedTypesByVariable.getOrDefault(name.toLowerCase(Locale.ROOT), type)
+                : type;
+    }
+
+    /** As in MySQL, a new variable is a string in the collation of the first value that the statement assigns. */
+    @Override
+    public void recordAssignment(String name, SqlType type) {
+        assignedTypesByVariable.putIfAbsent(
+                name.toLowerCase(Locale.ROOT), type.family() == TypeFamily.STRING ? type : SqlType.LONGBLOB);
     }
 
     @Override

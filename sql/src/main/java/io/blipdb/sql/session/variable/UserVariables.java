@@ -30,6 +30,8 @@ public final class UserVariables {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final long MAX_TOTAL_BYTES = Math.min(128L << 20, SessionMemory.PROCESS_LIMIT_BYTES / 2);
 
+    private static final TypedValue ASSIGNED_NULL = new TypedValue(SqlType.LONGBLOB, null);
+
     private final Map<String, TypedValue> values = new HashMap<>();
     private Map<String, TypedValue> valuesBeforeStatement = Collections.emptyMap();
     private final SessionMemory memory = new SessionMemory();
@@ -40,6 +42,7 @@ public final class UserVariables {
         this.changeListener = changeListener;
     }
 
+    /** Returns {@link TypedValue#NULL} only for a variable that was never assigned. */
     public TypedValue getValue(String name) {
         return values.getOrDefault(name.toLowerCase(Locale.ROOT), TypedValue.NULL);
     }
@@ -49,19 +52,23 @@ public final class UserVariables {
             throw new SqlException(ErrorCode.ILLEGAL_USER_VAR, name);
         }
         TypedValue previousValue = getValue(name);
-        checkCapacity(estimateBytes(value) - estimateBytes(previousValue));
+        TypedValue newValue = value.value() == null ? ASSIGNED_NULL : value;
+        checkCapacity(estimateBytes(newValue) - estimateBytes(previousValue));
         String key = name.toLowerCase(Locale.ROOT);
         if (valuesBeforeStatement.isEmpty()) {
             valuesBeforeStatement = new HashMap<>();
         }
         valuesBeforeStatement.putIfAbsent(key, previousValue);
-        storeValue(key, exposeAllDigits(value));
+        storeValue(key, exposeAllDigits(newValue));
     }
 
     /** Returns the text of each variable that is not NULL. */
     public Map<String, String> listValues(ZoneId timeZone) {
         return Maps.transformValues(
-                Maps.filterKeys(values, name -> !name.startsWith(HIDDEN_PREFIX)),
+                Maps.filterEntries(
+                        values,
+                        entry -> !entry.getKey().startsWith(HIDDEN_PREFIX)
+                                && entry.getValue().value() != null),
                 value -> TextFormat.formatValue(value.type(), requireNonNull(value.value()), timeZone));
     }
 
@@ -121,11 +128,11 @@ public final class UserVariables {
 
     private void storeValue(String key, TypedValue value) {
         changeListener.run();
-        TypedValue previousValue = value.value() == null ? values.remove(key) : values.put(key, value);
+        TypedValue previousValue = value.equals(TypedValue.NULL) ? values.remove(key) : values.put(key, value);
         memory.addUsage(estimateBytes(value) - estimateBytes(requireNonNullElse(previousValue, TypedValue.NULL)));
     }
 
     private static long estimateBytes(TypedValue value) {
-        return value.value() == null ? 0 : ENTRY_OVERHEAD_BYTES + Values.estimateSizeBytes(value.value());
+        return value.equals(TypedValue.NULL) ? 0 : ENTRY_OVERHEAD_BYTES + Values.estimateSizeBytes(value.value());
     }
 }

@@ -33,6 +33,10 @@ public record ColumnAssigner(String columnName, SqlType type) {
             // Functions read a BIT value as text, but a column takes its number.
             return assign(value, SqlType.BIGINT_UNSIGNED, rowNumber, context);
         }
+        if (value instanceof JsonValue.Numeric && type.isTemporal()) {
+            throw new SqlException(
+                    ErrorCode.INVALID_JSON_VALUE_FOR_CAST, "DATE/TIME/DATETIME/TIMESTAMP", "", columnName, rowNumber);
+        }
         AssignedValue assigned = new AssignedValue(value, source, type, columnName, rowNumber, context);
         return switch (type.kind()) {
             case NULL -> null;
@@ -69,6 +73,9 @@ public record ColumnAssigner(String columnName, SqlType type) {
                 && (type.isInteger() || type.kind() == TypeKind.YEAR)
                 && !StringAssignment.INTEGER_TEXT.matcher(text.value()).matches()) {
             throw new SqlException(ErrorCode.INVALID_JSON_VALUE_FOR_CAST, "INTEGER", "", columnName, 1);
+        }
+        if (value instanceof JsonValue.Numeric number && type.isTemporal()) {
+            return assign(number.value().toPlainString(), SqlType.LONGTEXT, 1, context);
         }
         return value instanceof JsonValue.Text text && type.kind() != TypeKind.JSON
                 ? assign(text.value(), SqlType.LONGTEXT, 1, context)

@@ -121,7 +121,10 @@ public final class NumericConversions {
 
     /** The number of a temporal value is its text without separators, such as 20240131 for 2024-01-31. */
     private static BigDecimal concatenateFields(String text) {
-        BigDecimal magnitude = new BigDecimal(CharMatcher.anyOf("-: ").removeFrom(text));
+        BigDecimal digits = new BigDecimal(CharMatcher.anyOf("-: ").removeFrom(text));
+        // The scale decides the digits of a quotient. In MySQL only a nonzero fraction counts, with all six digits.
+        BigDecimal whole = digits.setScale(0, RoundingMode.DOWN);
+        BigDecimal magnitude = whole.compareTo(digits) == 0 ? whole : digits.setScale(SqlType.MAX_TEMPORAL_SCALE);
         return text.startsWith("-") ? magnitude.negate() : magnitude;
     }
 }

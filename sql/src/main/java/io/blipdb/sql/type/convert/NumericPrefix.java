@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.convert;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
@@ -38,12 +39,23 @@ public record NumericPrefix(BigDecimal value, boolean isPresent, boolean isCompl
         if (!matcher.lookingAt()) {
             return new NumericPrefix(BigDecimal.ZERO, false, text.isBlank());
         }
-        String mantissa = matcher.group(1);
-        BigDecimal value = new BigDecimal(mantissa.substring(0, Math.min(mantissa.length(), MAX_DIGITS)));
-        if (matcher.end() > matcher.end(1)) {
-            value = value.scaleByPowerOfTen(
-                    (int) Math.clamp(Double.parseDouble(matcher.group(2)), -MAX_DIGITS, MAX_DIGITS));
-        }
-        return new NumericPrefix(value, true, text.substring(matcher.end()).isBlank());
+        double exponent = matcher.end() > matcher.end(1) ? Double.parseDouble(matcher.group(2)) : 0;
+        return new NumericPrefix(
+                toDecimal(matcher.group(1), exponent),
+                true,
+                text.substring(matcher.end()).isBlank());
+    }
+
+    /** Keeps {@link #MAX_DIGITS} significant digits of {@code mantissa}, and limits the magnitude to as many. */
+    private static BigDecimal toDecimal(String mantissa, double exponent) {
+        int pointIndex = mantissa.indexOf('.');
+        int scale = pointIndex < 0 ? 0 : mantissa.length() - pointIndex - 1;
+        String digits =
+                CharMatcher.is('0').trimLeadingFrom(CharMatcher.anyOf("+-.").removeFrom(mantissa));
+        int keptCount = Math.min(digits.length(), MAX_DIGITS);
+        int integerDigitCount = (int) Math.clamp(digits.length() - scale + exponent, -MAX_DIGITS, MAX_DIGITS);
+        BigDecimal magnitude =
+                new BigDecimal("0" + digits.substring(0, keptCount)).scaleByPowerOfTen(integerDigitCount - keptCount);
+        return mantissa.startsWith("-") ? magnitude.negate() : magnitude;
     }
 }

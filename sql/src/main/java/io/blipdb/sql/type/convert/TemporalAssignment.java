@@ -73,6 +73,7 @@ final class TemporalAssignment {
         }
         LocalDateTime rounded = Temporals.roundDateTime(parsed.value(), target.scale());
         if (rounded.getYear() > Temporals.MAX_YEAR
+                || Temporals.isLeapDayOfYearZero(rounded.toLocalDate())
                 || TemporalConversions.isForbiddenZero(rounded, assigned.context())
                 || (target.kind() == TypeKind.TIMESTAMP && PartialDates.isPartial(rounded.toLocalDate()))) {
             reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);

@@ -31,6 +31,8 @@ public final class TemporalParser {
     private static final Pattern DATE_AND_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d \\d");
     private static final Pattern COMPACT_ISO_DATETIME =
             Pattern.compile("(\\d{6}|\\d{8})T(\\d++|\\d{6}\\.\\d*+)(?![\\p{Punct}&&[^+-]])");
+    private static final Pattern ISO_TIME_WITH_FRACTION = Pattern.compile("T[\\d:]++\\.\\d++$");
+    private static final Pattern EXPONENT = Pattern.compile("[eE][+-]?\\d");
     private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
     private static final Pattern TRAILING_OFFSET = Pattern.compile("(?<=\\d)" + OFFSET + "$");
     private static final CharMatcher COMPACT_FIELDS =
@@ -128,7 +130,11 @@ public final class TemporalParser {
 
     private boolean canBeDateTime() {
         return text.length() >= MIN_DATETIME_LENGTH
-                && (text.contains(" ") || countDigits() >= MIN_DATETIME_LENGTH || isCompactIsoDateTime());
+                && (text.contains(" ")
+                        || (hasTrailingWhitespace
+                                && ISO_TIME_WITH_FRACTION.matcher(text).find())
+                        || countDigits() >= MIN_DATETIME_LENGTH
+                        || isCompactIsoDateTime());
     }
 
     private boolean isCompactIsoDateTime() {
@@ -196,7 +202,9 @@ public final class TemporalParser {
         try {
             LocalDateTime value = LocalDateTime.of(year, fields[1], fields[2], fields[3], fields[4], fields[5])
                     .plusNanos(micros * Temporals.NANOS_PER_MICRO);
-            return value.getYear() <= Temporals.MAX_YEAR ? value : null;
+            return value.getYear() <= Temporals.MAX_YEAR && !Temporals.isLeapDayOfYearZero(value.toLocalDate())
+                    ? value
+                    : null;
         } catch (DateTimeException _) {
             boolean isTimeValid = fields[3] < 24 && fields[4] < 60 && fields[5] < 60;
             IrregularDate date = isTimeValid ? IrregularDate.ofFields(year, fields[1], fields[2]) : null;
@@ -212,39 +220,54 @@ public final class TemporalParser {
         boolean isNegative = text.startsWith("-");
         scale = 0;
         position = isNegative ? 1 : 0;
-        boolean omitsHour = text.startsWith(":", position) && isDigitAt(position + 1);
-        if (!isDigitAt(position) && !text.startsWith(".") && !omitsHour) {
+        if (position == text.length() && !(isNegative && hasTrailingWhitespace)) {
             return null;
         }
-        long hours = readNumber(Integer.MAX_VALUE, firstFieldLimit);
-        if (hours > MAX_FIRST_FIELD) {
-            return null;
-        }
-        if (text.startsWith(" :", position) && isDigitAt(position + 2)) {
+        long firstField = readNumber(Integer.MAX_VALUE, firstFieldLimit);
+        int firstFieldEnd = position;
+        while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
             position++;
         }
-        boolean hasDays = skipBeforeDigit(' ');
-        if (hasDays) {
-            hours = hours * 24 + readNumber(Integer.MAX_VALUE);
+        // MySQL takes the first field as days only if at least two characters follow the space.
+        boolean hasSpace = position > firstFieldEnd;
+        boolean hasDays = hasSpace && isDigitAt(position) && (position + 1 < text.length() || hasTrailingWhitespace);
+        long hours = hasDays ? readTimeField() : firstField;
+        if (Math.max(firstField, hours) > MAX_FIRST_FIELD) {
+            return null;
         }
         long minutes = 0;
         long seconds = 0;
         if (skipBeforeDigit(':')) {
-            minutes = readNumber(Integer.MAX_VALUE);
-            seconds = skipBeforeDigit(':') ? readNumber(Integer.MAX_VALUE) : 0;
+            minutes = readTimeField();
+            seconds = skipBeforeDigit(':') ? readTimeField() : 0;
         } else if (!hasDays) {
             seconds = hours % 100;
             minutes = hours / 100 % 100;
             hours /= 10_000;
         }
-        if (minutes > 59 || seconds > 59) {
-            return null;
-        }
-        Duration time = Duration.ofHours(hours)
+        Duration time = Duration.ofDays(hasDays ? firstField : 0)
+                .plusHours(hours)
                 .plusMinutes(minutes)
                 .plusSeconds(seconds)
                 .plus(Temporals.toTime(readFractionMicros()));
-        return new Result<>(isNegative ? time.negated() : time, true, scale, position < text.length());
+        boolean isTruncated = position < text.length();
+        boolean lacksField = (isTruncated || hasTrailingWhitespace)
+                && !hasSpace
+                && !text.equals("-")
+                && !CharMatcher.inRange('0', '9').matchesAnyOf(text.substring(0, position));
+        if (minutes > 59 || seconds > 59 || lacksField || isAtExponent()) {
+            return null;
+        }
+        return new Result<>(isNegative ? time.negated() : time, true, scale, isTruncated);
+    }
+
+    private boolean isAtExponent() {
+        return !text.startsWith(".", position - 1)
+                && EXPONENT.matcher(text).region(position, text.length()).lookingAt();
+    }
+
+    private long readTimeField() {
+        return readNumber(Integer.MAX_VALUE, MAX_FIRST_FIELD + 1);
     }
 
     /** Reads an optional fraction of a second, rounded at the seventh digit. */

@@ -25,7 +25,8 @@ public final class WriteContext {
         SINGLE_INSERT,
         BULK_INSERT,
         FILE,
-        SINGLE_INSERT_UPDATE,
+        /** ON DUPLICATE KEY UPDATE for a single row or for the rows of a query. */
+        NULL_REJECTING_UPDATE,
         UPDATE
     }
 
@@ -81,7 +82,7 @@ public final class WriteContext {
     }
 
     boolean isInserting() {
-        return origin != RowOrigin.UPDATE && origin != RowOrigin.SINGLE_INSERT_UPDATE;
+        return origin != RowOrigin.UPDATE && origin != RowOrigin.NULL_REJECTING_UPDATE;
     }
 
     boolean checksForeignKeys() {
@@ -100,7 +101,7 @@ public final class WriteContext {
     void reportNull(String columnName) {
         if (origin == RowOrigin.FILE) {
             statement.reportInvalidData(ErrorCode.WARN_NULL_TO_NOTNULL, columnName, rowNumber);
-        } else if (!ignore && (origin == RowOrigin.SINGLE_INSERT || origin == RowOrigin.SINGLE_INSERT_UPDATE)) {
+        } else if (!ignore && (origin == RowOrigin.SINGLE_INSERT || origin == RowOrigin.NULL_REJECTING_UPDATE)) {
             throw new SqlException(ErrorCode.BAD_NULL_ERROR, columnName);
         } else {
             statement.reportInvalidData(ErrorCode.BAD_NULL_ERROR, columnName);

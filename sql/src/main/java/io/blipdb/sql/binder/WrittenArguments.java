@@ -1,0 +1,53 @@
+package io.blipdb.sql.binder;
+
+import com.google.common.base.Ascii;
+import io.blipdb.sql.error.RefusedOperands;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import java.util.List;
+
+/** The function arguments whose meaning in MySQL depends on whether they are written as a column, a literal or an expression. */
+final class WrittenArguments {
+    private WrittenArguments() {}
+
+    /** Returns the bound {@code arguments} of {@code call} as its function must see them. */
+    static List<Expression> adjustArguments(ExpressionNode.FunctionCall call, List<Expression> arguments) {
+        return switch (Ascii.toLowerCase(call.name()) + "/" + arguments.size()) {
+            case "addtime/2", "subtime/2", "timestamp/2" ->
+                isDateAmountRefused(call, arguments)
+                        ? List.of(arguments.getFirst(), refuseDate(arguments.getLast()))
+                        : arguments;
+            case "charset/1", "collation/1" ->
+                call.arguments().getFirst() instanceof ExpressionNode.ColumnReference
+                                && arguments.getFirst().type().kind() == TypeKind.JSON
+                        ? List.of(Coercions.coerceTo(arguments.getFirst(), SqlType.LONGBLOB))
+                        : arguments;
+            default -> arguments;
+        };
+    }
+
+    /** MySQL drops the date of some expressions and gives NULL for others. Beside a time, a DATE column is a number of days. */
+    private static boolean isDateAmountRefused(ExpressionNode.FunctionCall call, List<Expression> arguments) {
+        SqlType amountType = arguments.getLast().type();
+        return amountType.hasDate()
+                && switch (call.arguments().getLast()) {
+                    case ExpressionNode.Literal _, ExpressionNode.Parameter _ -> false;
+                    case ExpressionNode.ColumnReference _ ->
+                        amountType.kind() == TypeKind.DATE
+                                && !arguments.getFirst().type().hasDate()
+                                && !Ascii.equalsIgnoreCase(call.name(), "timestamp");
+                    default -> true;
+                };
+    }
+
+    private static Expression refuseDate(Expression amount) {
+        return Derivation.of(amount.type()).apply(Operand.asValue(amount), (_, _) -> {
+            throw RefusedOperands.DATE_AS_TIME_AMOUNT.createError();
+        });
+    }
+}
