@@ -8,6 +8,7 @@ import io.blipdb.sql.executor.Fallback;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -24,7 +25,11 @@ final class FallbackSchedule {
         /** A statement restarts after its execution, as if a locked row had changed. */
         CONFIRMATION_RESTART,
         /** Certification fails, so that a statement is retried or a transaction is replayed. */
-        COMMIT_CONFLICT
+        COMMIT_CONFLICT,
+        /** A write starts with a read barrier instead of speculating on the local snapshot. */
+        READ_BARRIER,
+        /** An update takes its row for a hot counter, and so adds a delta instead of locking. */
+        HOT_COUNTER
     }
 
     static final List<Enum<?>> ALL_FALLBACKS = ImmutableList.<Enum<?>>builder()
@@ -37,9 +42,11 @@ final class FallbackSchedule {
     private final Map<Enum<?>, Double> probabilities = new HashMap<>();
     private final Multiset<Enum<?>> forcedCounts = LinkedHashMultiset.create();
     private SplittableRandom random = new SplittableRandom(0);
+    private Set<Interruption> exclusions = Set.of();
     private boolean hasLastCommitFailed;
 
-    synchronized void setSeed(long seed) {
+    synchronized void reset(long seed, Set<Interruption> newExclusions) {
+        exclusions = newExclusions;
         random = new SplittableRandom(seed);
         probabilities.clear();
     }
@@ -47,6 +54,7 @@ final class FallbackSchedule {
     synchronized void beginStatement() {
         ALL_FALLBACKS.forEach(
                 fallback -> probabilities.put(fallback, PROBABILITIES[random.nextInt(PROBABILITIES.length)]));
+        exclusions.forEach(probabilities::remove);
     }
 
     synchronized boolean isForced(Enum<?> fallback) {

@@ -1,11 +1,15 @@
 package io.blipdb.testkit.differential;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.differential.FallbackSchedule.Interruption;
 import io.blipdb.testkit.differential.Outcome.Detail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +22,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForcedFallbackTest extends SeededWorkloads {
     private static final FallbackSchedule SCHEDULE = new FallbackSchedule();
 
+    /**
+     * The interruptions that may change an outcome. A second execution leaves a gap in AUTO_INCREMENT values if the first has
+     * generated one after an explicit value, and a transaction with DDL on a temporary table gets 1213 instead of a replay.
+     */
+    private static final Map<String, Set<Interruption>> EXCLUSIONS_BY_SCRIPT = Map.of(
+            "auto-increment.sql",
+            Set.of(Interruption.LOCK_RESTART, Interruption.CONFIRMATION_RESTART, Interruption.COMMIT_CONFLICT),
+            "temporary-table-scope.sql",
+            Set.of(Interruption.COMMIT_CONFLICT));
+
     @AutoClose
     private EmbeddedServer referenceServer;
 
@@ -26,8 +40,13 @@ class ForcedFallbackTest extends SeededWorkloads {
 
     @BeforeEach
     void startServers(@TempDir Path spillDirectory, TestInfo test) throws IOException, SQLException {
-        SCHEDULE.setSeed(31 * Long.getLong("differential.firstSeed", 1)
-                + test.getDisplayName().hashCode());
+        SCHEDULE.reset(
+                31 * Long.getLong("differential.firstSeed", 1)
+                        + test.getDisplayName().hashCode(),
+                EXCLUSIONS_BY_SCRIPT.entrySet().stream()
+                        .filter(entry -> test.getDisplayName().contains(entry.getKey()))
+                        .flatMap(entry -> entry.getValue().stream())
+                        .collect(toSet()));
         referenceServer = new EmbeddedServer(spillDirectory, null);
         testedServer = new EmbeddedServer(spillDirectory, SCHEDULE);
         servers = ServerPair.ofBlipDbServers(referenceServer.getPort(), testedServer.getPort());

@@ -121,6 +121,16 @@ record InterruptingLayers(FallbackSchedule schedule) {
                         });
                     }
                 }
+                case "tryBeginSpeculativeStatement", "tryBeginLockingStatement" -> {
+                    if (schedule.isForced(Interruption.READ_BARRIER)) {
+                        return false;
+                    }
+                }
+                case "certifyReadsIfHot" -> {
+                    if (schedule.isForced(Interruption.HOT_COUNTER)) {
+                        return true;
+                    }
+                }
                 default -> {}
             }
             return layers.decorateResult(invokeMethod(transaction, method, arguments));
