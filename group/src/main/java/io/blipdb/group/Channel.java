@@ -20,5 +20,7 @@ public enum Channel {
     /** Each member's traffic during the last second, for the status page, from cluster version 3. */
     TRAFFIC,
     /** Small reports that a member has prepared for a {@link Delivery.Preview}, from cluster version 3. */
-    PREVIEWS
+    PREVIEWS,
+/** Reports of what the archives hold, and the entries that one lacks, from cluster version 5. */
+ARCHIVE
 }

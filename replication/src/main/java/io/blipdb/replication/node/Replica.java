@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -74,7 +75,12 @@ public final class Replica implements AutoCloseable {
         return core.getTrafficMessenger();
     }
 
-    public ChannelService getChannels() {
+    public PeerMessenger getArchiveMessenger() { return core.getArchiveMessenger(); }
+
+/** Makes writes and deletions of rows fail with {@code message}, as on a full disk, until it is null again. */
+public void setWriteRefusal(@Nullable String message) { core.getResources().setWriteRefusal(message); }
+
+public ChannelService getChannels() {
         return core.getChannels();
     }
 

@@ -71,6 +71,7 @@ public final class ReplicaCore {
     private final ChannelService channels;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
+private final GroupPeerMessenger archiveMessenger;
     private final TransactionManager transactionManager;
     private final CoalescedTask applyTask;
     private final List<CoalescedTask> tickTasks;
@@ -143,6 +144,7 @@ public final class ReplicaCore {
                 this::installCheckpoint));
         messenger = new GroupPeerMessenger(group, applier, Channel.SESSIONS);
         trafficMessenger = new GroupPeerMessenger(group, applier, Channel.TRAFFIC);
+archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
         transactionManager =
                 new ReplicaTransactionManager(messenger, services, store, group, applier, fullCopies, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
@@ -169,7 +171,11 @@ public final class ReplicaCore {
         return trafficMessenger;
     }
 
-    public ChannelService getChannels() {
+    PeerMessenger getArchiveMessenger() { return archiveMessenger; }
+
+ClusterResources getResources() { return services.resources(); }
+
+public ChannelService getChannels() {
         return channels;
     }
 
@@ -281,7 +287,8 @@ public final class ReplicaCore {
                     dispatchMessage(transferExecutor, fullCopies::handleMessage, senderId, payload);
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
-                case RESOURCES ->
+                case ARCHIVE -> dispatchMessage(controlExecutor, archiveMessenger::handleMessage, senderId, payload);
+case RESOURCES ->
                     dispatchMessage(controlExecutor, services.resources()::handleReport, senderId, payload);
                 case PREVIEWS ->
                     dispatchMessage(

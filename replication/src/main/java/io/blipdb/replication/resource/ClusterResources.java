@@ -1,5 +1,7 @@
 package io.blipdb.replication.resource;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges {@link ResourceReport}s with the other members, and derives this node's {@link WriteLimits}. The limits
- * never affect a verdict, so members need not agree on them. One thread calls all methods but the getters.
+ * never affect a verdict, so members need not agree on them. One thread calls all methods but the getters and {@link #setWriteRefusal}.
  */
 public final class ClusterResources {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterResources.class);
@@ -48,6 +50,7 @@ public final class ClusterResources {
     private DiskSpace reportedSpace = DiskSpace.UNLIMITED;
     private long lastReportNanos;
     private volatile WriteLimits limits;
+private volatile @Nullable String writeRefusal;
 
     public ClusterResources(Group group, Supplier<DiskSpace> localSpace, long localHeapBytes, Ticker ticker) {
         this.group = group;
@@ -57,7 +60,7 @@ public final class ClusterResources {
         deletionAdmission = new DeletionAdmission(NO_LIMIT, ticker);
         lastReportNanos = ticker.read() - REPORT_INTERVAL_NANOS;
         heapBytesByMember.put(group.getLocalMemberId(), localHeapBytes);
-        limits = new WriteLimits(NO_LIMIT, new Limit("this node", localHeapBytes), 1);
+        limits = new WriteLimits(NO_LIMIT, new Limit("this node", localHeapBytes), 1, null);
     }
 
     public WriteLimits getLimits() {
@@ -68,10 +71,13 @@ public final class ClusterResources {
         return deletionAdmission;
     }
 
-    /** A node that receives a full copy holds two stores for a while, which is no reason to stop the cluster. */
+    /** Makes writes and deletions of rows fail with {@code message}, as on a full disk, until it is null again. */
+public void setWriteRefusal(@Nullable String message) { writeRefusal = message; }
+
+/** A node that receives a full copy holds two stores for a while, which is no reason to stop the cluster. */
     public void onTick(boolean isReceivingCopy) {
         DiskSpace space = localSpace.get();
-        if (ticker.read() - lastReportNanos < REPORT_INTERVAL_NANOS && space.state() == reportedSpace.state()) {
+        if (ticker.read() - lastReportNanos < REPORT_INTERVAL_NANOS && space.state() == reportedSpace.state() && Objects.equals(writeRefusal, limits.refusal())) {
             return;
         }
         logStateChange(space);
@@ -113,8 +119,9 @@ public final class ClusterResources {
         limits = new WriteLimits(
                 findDiskLimit(status, ResourceReport::headroomBytes),
                 smallestHeap,
-                status.listAllMembers().size());
+                status.listAllMembers().size(), writeRefusal);
         deletionAdmission.setLimit(findDiskLimit(status, ResourceReport::deletionBytes));
+deletionAdmission.setRefusal(limits.refusal());
     }
 
     private Limit getHeapLimit(MemberStatus status) {

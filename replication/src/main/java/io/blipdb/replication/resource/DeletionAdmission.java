@@ -1,5 +1,6 @@
 package io.blipdb.replication.resource;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.resource.WriteLimits.Limit;
@@ -25,7 +26,8 @@ public final class DeletionAdmission {
 
     private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     private final Ticker ticker;
-    private Limit limit;
+    private volatile @Nullable String refusal;
+private Limit limit;
     private long intervalStartNanos;
     private long reservedBytes;
     private long previousReservedBytes;
@@ -41,7 +43,9 @@ public final class DeletionAdmission {
      * false if that takes longer than {@code timeoutNanos}.
      */
     public CompletableFuture<Boolean> reserveSpace(long transactionBytes, long statementBytes, long timeoutNanos) {
-        if (tryReserveSpace(transactionBytes, statementBytes)) {
+        String message = refusal;
+if (message != null) { return CompletableFuture.failedFuture(new TransactionException(TransactionException.Reason.DISK_FULL, message)); }
+if (tryReserveSpace(transactionBytes, statementBytes)) {
             return CompletableFuture.completedFuture(true);
         }
         var request =
@@ -58,7 +62,10 @@ public final class DeletionAdmission {
                         .formatted(limit.memberDescription(), limit.sizeBytes() >> 20));
     }
 
-    /** One thread calls it, several times a second. */
+    /** See {@link WriteLimits#refusal}. */
+void setRefusal(@Nullable String message) { refusal = message; }
+
+/** One thread calls it, several times a second. */
     void setLimit(Limit newLimit) {
         long nowNanos = ticker.read();
         synchronized (this) {

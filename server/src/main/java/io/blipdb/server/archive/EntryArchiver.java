@@ -13,7 +13,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies committed entries from the log. Its backlog stays there while the volume has room, so it can delay no commit. */
+/** Copies committed entries from the log. Its backlog stays there, so it delays no commit while that has room. */
 final class EntryArchiver extends ArchiveTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryArchiver.class);
     private static final int MAX_FILE_BYTES = 256 << 20;
@@ -22,16 +22,18 @@ final class EntryArchiver extends ArchiveTask {
     private final Path archive;
     private final GroupRuntime runtime;
     private final ProtocolGroup group;
+private final BacklogGuard guard;
     private long clusterId;
     private long nextSeqno;
     private long recordedGapSeqno;
     private volatile long archivedSeqno;
     private volatile long lastMissingSeqno;
 
-    EntryArchiver(Path archive, GroupRuntime runtime) {
+    EntryArchiver(Path archive, GroupRuntime runtime, BacklogGuard guard) {
         super(MAX_FILE_BYTES);
         this.archive = archive;
         this.runtime = runtime;
+this.guard = guard;
         this.group = runtime.getGroup();
     }
 
@@ -55,6 +57,7 @@ final class EntryArchiver extends ArchiveTask {
             findResumePosition();
         }
         List<LogEntry> entries = group.readCommitted(nextSeqno, READ_BYTES).join();
+if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) { entries = guard.readMissingEntries(nextSeqno, entries); }
         if (entries.isEmpty()) {
             return false;
         }
@@ -84,6 +87,7 @@ final class EntryArchiver extends ArchiveTask {
         archivedSeqno = entries.getLast().seqno();
         nextSeqno = entries.getLast().seqno() + 1;
         runtime.retainBacklog(nextSeqno);
+guard.recordArchivedSeqno(archivedSeqno);
         // A read also ends at the end of a log segment, so a short one does not prove that there is no backlog.
         return sizeBytes >= READ_BYTES / 2 || group.getStatus().committedSeqno() - archivedSeqno > entries.size();
     }
@@ -103,6 +107,7 @@ final class EntryArchiver extends ArchiveTask {
         lastMissingSeqno = Math.max(lastMissingSeqno, recordedGapSeqno);
         archivedSeqno = lastSeqno;
         nextSeqno = lastSeqno + 1;
+guard.recordArchivedSeqno(lastSeqno);
     }
 
     /** Starts the archive anew if its last entry is not in the cluster's history. */

@@ -16,8 +16,8 @@ public final class LogArchiver implements Closeable {
     private final TimeArchiver times;
     private final List<Thread> threads;
 
-    public LogArchiver(Path archive, GroupRuntime runtime, TransactionManager transactions) {
-        entries = new EntryArchiver(archive, runtime);
+    public LogArchiver(Path archive, GroupRuntime runtime, TransactionManager transactions, BacklogGuard guard) {
+        entries = new EntryArchiver(archive, runtime, guard);
         times = new TimeArchiver(archive, runtime.getGroup(), transactions);
         threads = List.of(
                 Thread.ofPlatform().name("archive-entries").daemon().start(entries),

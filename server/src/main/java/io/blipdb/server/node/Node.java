@@ -1,5 +1,6 @@
 package io.blipdb.server.node;
 
+import io.blipdb.server.archive.BacklogGuard;
 import com.google.common.io.Closer;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
@@ -51,7 +52,8 @@ public final class Node {
     private final DataLayers layers;
     private final GroupRuntime runtime;
     private final Replica replica;
-    private final Optional<LogArchiver> archiver;
+    private final BacklogGuard backlogGuard;
+private final Optional<LogArchiver> archiver;
     private final MySqlServer sqlServer;
     private volatile boolean isDraining;
 
@@ -76,14 +78,13 @@ public final class Node {
             }
         });
         firstView.thenRunAsync(this::revokeFoundingPermit, Thread::startVirtualThread);
-        if (config.archiveDirectory().isPresent()) {
-            // Until the archive has been read, it may lack any entry.
-            runtime.retainBacklog(0);
-        }
+        boolean isArchiving = config.archiveDirectory().isPresent();
+BacklogGuard.restorePins(runtime, config.dataDirectory(), isArchiving);
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
-        archiver = config.archiveDirectory()
-                .map(archive -> closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager())));
+        backlogGuard = closer.register(BacklogGuard.start(runtime, replica, config.dataDirectory(), isArchiving));
+archiver = config.archiveDirectory()
+                .map(archive -> closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
 
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(),
