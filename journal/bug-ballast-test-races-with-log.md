@@ -13,3 +13,16 @@ A second race was only read in the code. A measurement from before the volume wa
 **Tests.** `DiskFailureTest` and `BallastFileTest.failedAllocationIsRepeated`.
 
 **Cost.** None.
+
+## The node now survives the original fault
+
+That change made the fault milder instead of fixing the node, so the test takes all blocks at once again.
+
+A failed write or file creation of the log now triggers a measurement, which deletes the ballast and stops writes with 1114, and is repeated once. That is safe because the write is positional; a failed sync is never repeated.
+Each flush measures first, and one that writes its own table file is repeated in the same way. `SuddenExhaustionTest` stopped the node in both of its cases before.
+
+| Rejected | Reason |
+|---|---|
+| Measuring more often | It narrows the race and does not end it. |
+| Deleting the ballast while exiting | It satisfies the test, and the node is down all the same. |
+| Resuming RocksDB after a failed compaction, memtable flush or MANIFEST write | Its Java API has no `resume`. The node still exits then, as after a failed write of the binary log, and its next start frees the ballast. |

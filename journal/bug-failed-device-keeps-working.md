@@ -8,3 +8,6 @@ With those two commands beside a plain writer that syncs every 2 ms, the device 
 **Fix.** The file system is frozen during both commands. The same writer then got an I/O error, and the capacity was 0. The tests' assertions and timeouts are unchanged, and an independent review found them as strict.
 
 **Cost.** None in the product. The freeze syncs the volume, so the failure starts with the next write.
+
+**Replaced.** That sync made the fault milder: no dirty page and no write was in flight when the device failed. The two commands run without a freeze again, and are repeated until the device reports a size of 0.
+The original fault was wrong only in that it sometimes did not happen, and this one checks that it did.

@@ -2,7 +2,6 @@ package io.blipdb.storage;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -67,11 +66,11 @@ public interface Store extends AutoCloseable {
     /**
      * Writes and flushes {@code batches}, which together hold at most one point mutation per key, in key order. Nothing
      * may have been written since the last flush. {@code pacer} is called between the steps that follow the last batch,
-     * and may pause. It returns false once the flush is urgent, which skips optional steps.
-     */
+     * and may pause. It returns false once the flush is urgent, which skips optional steps. A failed write may iterate again.
+ */
     default void flushSortedBatches(
-            Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
-        batches.forEachRemaining(this::write);
+            Iterable<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
+        batches.forEach(this::write);
         flush(recoveryPoint);
     }
 

@@ -18,9 +18,17 @@ import java.util.stream.Stream;
 /** A {@link LogDirectory} on the local file system. */
 public final class FileSystemLogDirectory implements LogDirectory {
     private final Path path;
+private final Runnable spaceReleaser;
 
-    /** Creates {@code path} and its missing parents durably. */
-    public FileSystemLogDirectory(Path path) throws IOException {
+    public FileSystemLogDirectory(Path path) throws IOException { this(path, () -> {}); }
+
+/**
+ * Creates {@code path} and its missing parents durably.
+ *
+ * @param spaceReleaser runs before a failed write is repeated, once. A failed sync is never repeated.
+ */
+public FileSystemLogDirectory(Path path, Runnable spaceReleaser) throws IOException {
+this.spaceReleaser = spaceReleaser;
         this.path = path.toAbsolutePath();
         createDirectory(this.path);
     }
@@ -34,7 +42,7 @@ public final class FileSystemLogDirectory implements LogDirectory {
 
     @Override
     public LogFile openFile(String name) throws IOException {
-        return new ChannelFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+        return new ChannelFile(executeWrite(spaceReleaser, () -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)), spaceReleaser);
     }
 
     @Override
@@ -87,7 +95,13 @@ public final class FileSystemLogDirectory implements LogDirectory {
         }
     }
 
-    private record ChannelFile(FileChannel channel) implements LogFile {
+    private static <T> T executeWrite(Runnable spaceReleaser, Write<T> write) throws IOException {
+try { return write.execute(); } catch (IOException _) { spaceReleaser.run(); return write.execute(); }
+}
+
+private interface Write<T> { T execute() throws IOException; }
+
+private record ChannelFile(FileChannel channel, Runnable spaceReleaser) implements LogFile {
         @Override
         public long getSizeBytes() throws IOException {
             return channel.size();
@@ -104,9 +118,8 @@ public final class FileSystemLogDirectory implements LogDirectory {
 
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {
-            for (long position = offset; source.hasRemaining(); ) {
-                position += channel.write(source, position);
-            }
+            long baseOffset = offset - source.position();
+while (source.hasRemaining()) { var _ = executeWrite(spaceReleaser, () -> channel.write(source, baseOffset + source.position())); }
         }
 
         @Override

@@ -33,9 +33,9 @@ import java.util.function.Consumer;
 public final class GroupRuntime implements Closeable {
     private static final Duration DISK_SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Where the member keeps its log and listens for peers. */
+    /** Where the member keeps its log and listens for peers. See {@link FileSystemLogDirectory} for {@code spaceReleaser}. */
     public record Options(
-            Path logDirectory, LogOptions logOptions, Witness witness, InetSocketAddress address, PeerTls tls) {}
+            Path logDirectory, Runnable spaceReleaser, LogOptions logOptions, Witness witness, InetSocketAddress address, PeerTls tls) {}
 
     private final ExecutorService writer = Executors.newSingleThreadExecutor(createThreadFactory("log-writer"));
     private final ExecutorService reader = Executors.newSingleThreadExecutor(createThreadFactory("log-reader"));
@@ -56,7 +56,7 @@ public final class GroupRuntime implements Closeable {
         loop = ProtocolLoop.start(config.localId(), options.address(), options.tls(), onFailure);
         try {
             log = SegmentedLog.open(
-                    new FileSystemLogDirectory(options.logDirectory()),
+                    new FileSystemLogDirectory(options.logDirectory(), options.spaceReleaser()),
                     options.logOptions(),
                     new LogExecutors(loop, writer, reader, allocator, onFailure));
         } catch (IOException | RuntimeException e) {

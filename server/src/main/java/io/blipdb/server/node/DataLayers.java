@@ -47,6 +47,9 @@ final class DataLayers implements Closeable {
     private final Path storeDirectory;
     private final LogWriter binaryLogWriter;
 
+/** A measurement by the open store deletes the ballast if the volume is exhausted. */
+private volatile Runnable spaceCheck = () -> {};
+
     DataLayers(NodeConfig config) throws IOException {
         this.config = config;
         ballast = new BallastFile(config.dataDirectory());
@@ -75,8 +78,7 @@ final class DataLayers implements Closeable {
         binaryLogWriter.deleteFilesIfSpaceIsShort();
         int segmentBytes = (int)
                 Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
-        GroupRuntime.Options options = new GroupRuntime.Options(
-                logDirectory,
+        GroupRuntime.Options options = new GroupRuntime.Options(logDirectory, () -> spaceCheck.run(),
                 new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
                 WitnessFile.openWitness(config),
                 config.resolveListenAddress(config.local().ports().peer()),
@@ -90,6 +92,7 @@ final class DataLayers implements Closeable {
                 storeDirectory,
                 new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()),
                 ballast::adjustTo);
+spaceCheck = diskStore::checkDiskSpace;
         var store = new BufferedStore(diskStore, resources.getStoreHeapBytes(), storeDirectory);
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),

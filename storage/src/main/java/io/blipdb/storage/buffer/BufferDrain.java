@@ -56,11 +56,12 @@ final class BufferDrain {
         List<AddressList> stages = partitionEntries();
         try {
             for (int index = 0; index < stageEnds.length; index++) {
-                var batches = new EntryBatches(buffer.getArena(), stages.get(index), pacer);
+                AddressList addresses = stages.get(index);
+Iterable<List<Mutation>> batches = () -> new EntryBatches(buffer.getArena(), addresses, pacer);
                 if (stageEnds.length == 1) {
                     backingStore.flushSortedBatches(batches, recoveryPoint, pacer::finishStep);
                 } else {
-                    batches.forEachRemaining(backingStore::write);
+                    batches.forEach(backingStore::write);
                 }
                 if (snapshotVersions.contains(stageEnds[index])) {
                     baseByVersion.put(stageEnds[index], new CachedSnapshot(backingStore.createSnapshot()));

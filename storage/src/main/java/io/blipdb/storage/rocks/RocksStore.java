@@ -1,5 +1,6 @@
 package io.blipdb.storage.rocks;
 
+import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,7 +16,6 @@ import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -62,8 +62,8 @@ public final class RocksStore implements Store {
         return open(directory, settings, _ -> {});
     }
 
-    /** {@code spaceListener} receives each measurement of the volume, on a background thread. */
-    public static RocksStore open(Path directory, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
+    /** {@code spaceListener} receives each measurement of the volume, on any thread. */
+public static RocksStore open(Path directory, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
         RocksLibrary.loadLibrary();
         var store = new RocksStore(directory, settings, spaceListener);
         store.spaceGovernor.start();
@@ -112,7 +112,10 @@ public final class RocksStore implements Store {
         return Database.open(directory.addGeneration(staging), options);
     }
 
-    private void expediteCompaction(DiskSpace space) {
+    /** Measures the volume on the calling thread, and passes the result to the {@code spaceListener}. */
+public void checkDiskSpace() { spaceGovernor.runCheck(); }
+
+private void expediteCompaction(DiskSpace space) {
         if (space.isFull() || spaceGovernor.isBacklogTooLarge()) {
             rateLimit.removeLimit();
         }
@@ -189,43 +192,52 @@ public final class RocksStore implements Store {
 
     private void prepareFlush(RecoveryPoint recoveryPoint) {
         spaceGovernor.setRecoveryPointBytes(recoveryPoint.state().length);
-        spaceGovernor.awaitFlushSpace(database);
+        // RocksDB cannot repeat its own writes, so the ballast must be gone before they start.
+checkDiskSpace();
+spaceGovernor.awaitFlushSpace(database);
     }
 
     /** Usually bypasses the memtable. */
     @Override
     public void flushSortedBatches(
-            Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
+            Iterable<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
         prepareFlush(recoveryPoint);
         if (!database.execute(spaceGovernor.getReclaimer()::tryBeginIngestion)) {
             Store.super.flushSortedBatches(batches, recoveryPoint, pacer);
             return;
         }
-        Path staging = directory.prepareStagingDirectory();
-        Directories.createDirectories(staging);
-        Path file = staging.resolve("flush.sst");
-        database.execute(rocks -> {
-            try (Options flushOptions = settings.createFlushOptions();
-                    var writer = new TableFileWriter(file, flushOptions)) {
-                writer.openFile();
-                while (batches.hasNext()) {
-                    List<Mutation> batch = batches.next();
-                    spaceGovernor.getReclaimer().countMutations(batch);
-                    writer.addMutations(batch);
-                }
-                writer.addMutations(database.getRecoveryRecord().encode(recoveryPoint));
-                writer.finishFile(pacer);
-                rateLimit.recordFlush(rocks, writer.getWrittenBytes());
-                return file;
-            }
-        });
+List<Mutation> record = database.getRecoveryRecord().encode(recoveryPoint);
+Path file;
+try {
+ file = writeTableFile(batches, record, pacer);
+} catch (StorageException | UncheckedIOException failure) {
+ LOGGER.warn("Repeating a flush that failed: {}", failure.toString());
+ checkDiskSpace();
+ file = writeTableFile(batches, record, pacer);
+}
         database.ingestFile(file, recoveryPoint.seqno());
         database.execute(rocks -> {
             spaceGovernor.getReclaimer().recordFlush(rocks, rocks.getLatestSequenceNumber());
             return true;
         });
-        Directories.deleteRecursively(staging);
+        Directories.deleteRecursively(file.resolveSibling(""));
     }
+
+private Path writeTableFile(Iterable<List<Mutation>> batches, List<Mutation> record, BooleanSupplier pacer) {
+ Path staging = directory.prepareStagingDirectory();
+ Directories.createDirectories(staging);
+ Path file = staging.resolve("flush.sst");
+ return database.execute(rocks -> {
+  try (Options flushOptions = settings.createFlushOptions(); var writer = new TableFileWriter(file, flushOptions)) {
+   writer.openFile();
+   for (List<Mutation> batch : batches) { spaceGovernor.getReclaimer().countMutations(batch); writer.addMutations(batch); }
+   writer.addMutations(record);
+   writer.finishFile(pacer);
+   rateLimit.recordFlush(rocks, writer.getWrittenBytes());
+   return file;
+  }
+ });
+}
 
     @Override
     public void expediteFlushes() {

@@ -1,5 +1,6 @@
 package io.blipdb.storage.rocks;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.math.LongMath;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.DiskSpace;
@@ -122,14 +123,15 @@ final class SpaceGovernor implements AutoCloseable {
         timer.close();
     }
 
-    private void runPeriodicCheck() {
-        long intervalMillis = MAX_INTERVAL_MILLIS;
-        Database database = databases.get();
-        try {
-            intervalMillis = database.execute(rocks -> checkSpace(database, rocks)) / MAX_FILL_BYTES_PER_MILLI;
-        } catch (RuntimeException failure) {
-            LOGGER.warn("Cannot check the disk space of {}: {}", directory, failure.toString());
-        }
+    /** Takes a measurement on the calling thread, and returns the milliseconds until the next one is due. */
+@CanIgnoreReturnValue
+synchronized long runCheck() {
+Database database = databases.get(); try { return database.execute(rocks -> checkSpace(database, rocks)) / MAX_FILL_BYTES_PER_MILLI; }
+catch (RuntimeException failure) { LOGGER.warn("Cannot check the disk space of {}: {}", directory, failure.toString()); return MAX_INTERVAL_MILLIS; }
+}
+
+private void runPeriodicCheck() {
+long intervalMillis = runCheck();
         var _ = timer.schedule(
                 this::runPeriodicCheck,
                 Math.clamp(intervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),

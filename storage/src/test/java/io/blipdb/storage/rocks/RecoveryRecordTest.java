@@ -1,5 +1,9 @@
 package io.blipdb.storage.rocks;
 
+import com.google.common.collect.Iterables;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -66,10 +70,28 @@ class RecoveryRecordTest {
         }
     }
 
-    private void flushAndVerify(RocksStore store, RecoveryPoint point) throws InterruptedException {
+    @Test
+void flushThatFailsWhileItWritesItsFileIsRepeated() throws InterruptedException {
+ byte[] state = createRandomBytes(500_000);
+ var attemptCount = new AtomicInteger();
+ List<Mutation> batch = List.of(new Mutation.Put(Longs.toByteArray(2), new byte[1]));
+ Iterable<List<Mutation>> batches = Iterables.transform(List.of(batch), mutations -> {
+  if (attemptCount.incrementAndGet() == 1) { throw new UncheckedIOException(new IOException("No space left on device")); }
+  return mutations;
+ });
+ try (RocksStore store = RocksStore.open(directory, SETTINGS)) {
+  store.flushSortedBatches(batches, new RecoveryPoint(2, state, true), () -> true);
+
+  while (store.getDurableSeqno() < 2) { Thread.sleep(1); }
+  assertThat(attemptCount).hasValue(2);
+  assertThat(store.readRecoveryPoint().state()).isEqualTo(state);
+ }
+}
+
+private void flushAndVerify(RocksStore store, RecoveryPoint point) throws InterruptedException {
         List<Mutation> batch = List.of(new Mutation.Put(Longs.toByteArray(point.seqno()), new byte[1]));
         if (random.nextBoolean()) {
-            store.flushSortedBatches(List.of(batch).iterator(), point, () -> true);
+            store.flushSortedBatches(List.of(batch), point, () -> true);
         } else {
             store.write(batch);
             store.flush(point);

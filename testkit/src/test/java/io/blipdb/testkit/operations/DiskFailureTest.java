@@ -82,10 +82,8 @@ class DiskFailureTest {
         LocalNode healthy = cluster.getNode("node3");
         executeSql(healthy, "CREATE TABLE shop.posters (image LONGBLOB)");
         Path filler = full.getConfig().dataDirectory().resolve("filler");
-        Path ballast = filler.resolveSibling("ballast");
-        // Without any free block, a write of the log or a flush can stop the node before it measures the volume.
-        runCommand("fallocate", "--length", ballast.toFile().getUsableSpace() - Files.size(ballast) / 2, filler);
-        waitUntil("the node frees its ballast", () -> Files.notExists(ballast));
+        fillVolume(filler);
+waitUntil("the node frees its ballast", () -> Files.notExists(filler.resolveSibling("ballast")));
         fillVolume(filler);
         waitUntil("the node with the full disk exits", () -> {
             executeSql(healthy, "INSERT INTO shop.posters VALUES (REPEAT(UUID(), 5000))");

@@ -68,12 +68,11 @@ public final class LoopVolume implements Closeable {
 
     /** Shrinks the device to nothing, so that writes still enter the page cache but every fsync fails. */
     public void failDevice() throws IOException {
-        // A write between the two commands would extend the image again, and that part of the device would keep
-        // working.
-        setFrozen(true);
-        SystemCommands.runCommand("truncate", "--size", 0, imageFile);
-        SystemCommands.runCommand("losetup", "--set-capacity", device);
-        setFrozen(false);
+        // A write between the two commands extends the image again, and that part of the device would keep working.
+        do {
+            SystemCommands.runCommand("truncate", "--size", 0, imageFile);
+            SystemCommands.runCommand("losetup", "--set-capacity", device);
+        } while (!SystemCommands.runCommand("blockdev", "--getsize64", device).equals("0"));
     }
 
     public synchronized void setFrozen(boolean newFrozen) throws IOException {
