@@ -21,6 +21,6 @@ public enum Channel {
     TRAFFIC,
     /** Small reports that a member has prepared for a {@link Delivery.Preview}, from cluster version 3. */
     PREVIEWS,
-/** Reports of what the archives hold, and the entries that one lacks, from cluster version 5. */
-ARCHIVE
+    /** Reports of what the archives hold, and the entries that one lacks, from cluster version 5. */
+    ARCHIVE
 }

@@ -67,7 +67,7 @@ public interface Store extends AutoCloseable {
      * Writes and flushes {@code batches}, which together hold at most one point mutation per key, in key order. Nothing
      * may have been written since the last flush. {@code pacer} is called between the steps that follow the last batch,
      * and may pause. It returns false once the flush is urgent, which skips optional steps. A failed write may iterate again.
- */
+     */
     default void flushSortedBatches(
             Iterable<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
         batches.forEach(this::write);

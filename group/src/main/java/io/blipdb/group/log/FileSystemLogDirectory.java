@@ -18,17 +18,19 @@ import java.util.stream.Stream;
 /** A {@link LogDirectory} on the local file system. */
 public final class FileSystemLogDirectory implements LogDirectory {
     private final Path path;
-private final Runnable spaceReleaser;
+    private final Runnable spaceReleaser;
 
-    public FileSystemLogDirectory(Path path) throws IOException { this(path, () -> {}); }
+    public FileSystemLogDirectory(Path path) throws IOException {
+        this(path, () -> {});
+    }
 
-/**
- * Creates {@code path} and its missing parents durably.
- *
- * @param spaceReleaser runs before a failed write is repeated, once. A failed sync is never repeated.
- */
-public FileSystemLogDirectory(Path path, Runnable spaceReleaser) throws IOException {
-this.spaceReleaser = spaceReleaser;
+    /**
+     * Creates {@code path} and its missing parents durably.
+     *
+     * @param spaceReleaser runs before a failed write is repeated, once. A failed sync is never repeated.
+     */
+    public FileSystemLogDirectory(Path path, Runnable spaceReleaser) throws IOException {
+        this.spaceReleaser = spaceReleaser;
         this.path = path.toAbsolutePath();
         createDirectory(this.path);
     }
@@ -42,7 +44,9 @@ this.spaceReleaser = spaceReleaser;
 
     @Override
     public LogFile openFile(String name) throws IOException {
-        return new ChannelFile(executeWrite(spaceReleaser, () -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)), spaceReleaser);
+        return new ChannelFile(
+                executeWrite(spaceReleaser, () -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)),
+                spaceReleaser);
     }
 
     @Override
@@ -96,12 +100,19 @@ this.spaceReleaser = spaceReleaser;
     }
 
     private static <T> T executeWrite(Runnable spaceReleaser, Write<T> write) throws IOException {
-try { return write.execute(); } catch (IOException _) { spaceReleaser.run(); return write.execute(); }
-}
+        try {
+            return write.execute();
+        } catch (IOException _) {
+            spaceReleaser.run();
+            return write.execute();
+        }
+    }
 
-private interface Write<T> { T execute() throws IOException; }
+    private interface Write<T> {
+        T execute() throws IOException;
+    }
 
-private record ChannelFile(FileChannel channel, Runnable spaceReleaser) implements LogFile {
+    private record ChannelFile(FileChannel channel, Runnable spaceReleaser) implements LogFile {
         @Override
         public long getSizeBytes() throws IOException {
             return channel.size();
@@ -119,7 +130,9 @@ private record ChannelFile(FileChannel channel, Runnable spaceReleaser) implemen
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {
             long baseOffset = offset - source.position();
-while (source.hasRemaining()) { var _ = executeWrite(spaceReleaser, () -> channel.write(source, baseOffset + source.position())); }
+            while (source.hasRemaining()) {
+                var _ = executeWrite(spaceReleaser, () -> channel.write(source, baseOffset + source.position()));
+            }
         }
 
         @Override

@@ -35,7 +35,12 @@ public final class GroupRuntime implements Closeable {
 
     /** Where the member keeps its log and listens for peers. See {@link FileSystemLogDirectory} for {@code spaceReleaser}. */
     public record Options(
-            Path logDirectory, Runnable spaceReleaser, LogOptions logOptions, Witness witness, InetSocketAddress address, PeerTls tls) {}
+            Path logDirectory,
+            Runnable spaceReleaser,
+            LogOptions logOptions,
+            Witness witness,
+            InetSocketAddress address,
+            PeerTls tls) {}
 
     private final ExecutorService writer = Executors.newSingleThreadExecutor(createThreadFactory("log-writer"));
     private final ExecutorService reader = Executors.newSingleThreadExecutor(createThreadFactory("log-reader"));

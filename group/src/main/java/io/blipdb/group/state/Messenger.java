@@ -86,7 +86,9 @@ public final class Messenger {
                 || message instanceof Message.PayloadReply
                 || message instanceof Message.Entries
                 || (message instanceof Message.Direct direct
-                        && (direct.channel() == Channel.FULL_COPY || direct.channel() == Channel.FULL_COPY_CHUNKS || direct.channel() == Channel.ARCHIVE));
+                        && (direct.channel() == Channel.FULL_COPY
+                                || direct.channel() == Channel.FULL_COPY_CHUNKS
+                                || direct.channel() == Channel.ARCHIVE));
         return bulk ? TrafficClass.BULK : TrafficClass.CONTROL;
     }
 }

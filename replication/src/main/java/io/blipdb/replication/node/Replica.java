@@ -1,6 +1,5 @@
 package io.blipdb.replication.node;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,12 +75,16 @@ public final class Replica implements AutoCloseable {
         return core.getTrafficMessenger();
     }
 
-    public PeerMessenger getArchiveMessenger() { return core.getArchiveMessenger(); }
+    public PeerMessenger getArchiveMessenger() {
+        return core.getArchiveMessenger();
+    }
 
-/** Makes writes and deletions of rows fail with {@code message}, as on a full disk, until it is null again. */
-public void setWriteRefusal(@Nullable String message) { core.getResources().setWriteRefusal(message); }
+    /** Makes writes and deletions of rows fail with {@code message}, as on a full disk, until it is null again. */
+    public void setWriteRefusal(@Nullable String message) {
+        core.getResources().setWriteRefusal(message);
+    }
 
-public ChannelService getChannels() {
+    public ChannelService getChannels() {
         return core.getChannels();
     }
 

@@ -71,7 +71,7 @@ public final class ReplicaCore {
     private final ChannelService channels;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
-private final GroupPeerMessenger archiveMessenger;
+    private final GroupPeerMessenger archiveMessenger;
     private final TransactionManager transactionManager;
     private final CoalescedTask applyTask;
     private final List<CoalescedTask> tickTasks;
@@ -144,7 +144,7 @@ private final GroupPeerMessenger archiveMessenger;
                 this::installCheckpoint));
         messenger = new GroupPeerMessenger(group, applier, Channel.SESSIONS);
         trafficMessenger = new GroupPeerMessenger(group, applier, Channel.TRAFFIC);
-archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
+        archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
         transactionManager =
                 new ReplicaTransactionManager(messenger, services, store, group, applier, fullCopies, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
@@ -171,11 +171,15 @@ archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
         return trafficMessenger;
     }
 
-    PeerMessenger getArchiveMessenger() { return archiveMessenger; }
+    PeerMessenger getArchiveMessenger() {
+        return archiveMessenger;
+    }
 
-ClusterResources getResources() { return services.resources(); }
+    ClusterResources getResources() {
+        return services.resources();
+    }
 
-public ChannelService getChannels() {
+    public ChannelService getChannels() {
         return channels;
     }
 
@@ -288,7 +292,7 @@ public ChannelService getChannels() {
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case ARCHIVE -> dispatchMessage(controlExecutor, archiveMessenger::handleMessage, senderId, payload);
-case RESOURCES ->
+                case RESOURCES ->
                     dispatchMessage(controlExecutor, services.resources()::handleReport, senderId, payload);
                 case PREVIEWS ->
                     dispatchMessage(

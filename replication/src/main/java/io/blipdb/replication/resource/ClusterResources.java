@@ -1,7 +1,5 @@
 package io.blipdb.replication.resource;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
@@ -16,11 +14,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +50,7 @@ public final class ClusterResources {
     private DiskSpace reportedSpace = DiskSpace.UNLIMITED;
     private long lastReportNanos;
     private volatile WriteLimits limits;
-private volatile @Nullable String writeRefusal;
+    private volatile @Nullable String writeRefusal;
 
     public ClusterResources(Group group, Supplier<DiskSpace> localSpace, long localHeapBytes, Ticker ticker) {
         this.group = group;
@@ -72,12 +72,16 @@ private volatile @Nullable String writeRefusal;
     }
 
     /** Makes writes and deletions of rows fail with {@code message}, as on a full disk, until it is null again. */
-public void setWriteRefusal(@Nullable String message) { writeRefusal = message; }
+    public void setWriteRefusal(@Nullable String message) {
+        writeRefusal = message;
+    }
 
-/** A node that receives a full copy holds two stores for a while, which is no reason to stop the cluster. */
+    /** A node that receives a full copy holds two stores for a while, which is no reason to stop the cluster. */
     public void onTick(boolean isReceivingCopy) {
         DiskSpace space = localSpace.get();
-        if (ticker.read() - lastReportNanos < REPORT_INTERVAL_NANOS && space.state() == reportedSpace.state() && Objects.equals(writeRefusal, limits.refusal())) {
+        if (ticker.read() - lastReportNanos < REPORT_INTERVAL_NANOS
+                && space.state() == reportedSpace.state()
+                && Objects.equals(writeRefusal, limits.refusal())) {
             return;
         }
         logStateChange(space);
@@ -119,9 +123,10 @@ public void setWriteRefusal(@Nullable String message) { writeRefusal = message; 
         limits = new WriteLimits(
                 findDiskLimit(status, ResourceReport::headroomBytes),
                 smallestHeap,
-                status.listAllMembers().size(), writeRefusal);
+                status.listAllMembers().size(),
+                writeRefusal);
         deletionAdmission.setLimit(findDiskLimit(status, ResourceReport::deletionBytes));
-deletionAdmission.setRefusal(limits.refusal());
+        deletionAdmission.setRefusal(limits.refusal());
     }
 
     private Limit getHeapLimit(MemberStatus status) {

@@ -1,6 +1,5 @@
 package io.blipdb.replication.resource;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.resource.WriteLimits.Limit;
@@ -8,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps this node's deletions of rows within the disk space that the members report for them. Thread-safe. */
 public final class DeletionAdmission {
@@ -27,7 +27,7 @@ public final class DeletionAdmission {
     private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     private final Ticker ticker;
     private volatile @Nullable String refusal;
-private Limit limit;
+    private Limit limit;
     private long intervalStartNanos;
     private long reservedBytes;
     private long previousReservedBytes;
@@ -44,8 +44,11 @@ private Limit limit;
      */
     public CompletableFuture<Boolean> reserveSpace(long transactionBytes, long statementBytes, long timeoutNanos) {
         String message = refusal;
-if (message != null) { return CompletableFuture.failedFuture(new TransactionException(TransactionException.Reason.DISK_FULL, message)); }
-if (tryReserveSpace(transactionBytes, statementBytes)) {
+        if (message != null) {
+            return CompletableFuture.failedFuture(
+                    new TransactionException(TransactionException.Reason.DISK_FULL, message));
+        }
+        if (tryReserveSpace(transactionBytes, statementBytes)) {
             return CompletableFuture.completedFuture(true);
         }
         var request =
@@ -63,9 +66,11 @@ if (tryReserveSpace(transactionBytes, statementBytes)) {
     }
 
     /** See {@link WriteLimits#refusal}. */
-void setRefusal(@Nullable String message) { refusal = message; }
+    void setRefusal(@Nullable String message) {
+        refusal = message;
+    }
 
-/** One thread calls it, several times a second. */
+    /** One thread calls it, several times a second. */
     void setLimit(Limit newLimit) {
         long nowNanos = ticker.read();
         synchronized (this) {

@@ -1,8 +1,8 @@
 package io.blipdb.replication.resource;
 
-import org.jspecify.annotations.Nullable;
 import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.TransactionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction may write so that every member can store and apply it.
@@ -11,7 +11,8 @@ import io.blipdb.replication.TransactionException;
  * @param heap the member with the smallest heap, and that heap
  * @param refusal the error message for all writes of rows, if they must stop whatever their size
  */
-public record WriteLimits(Limit disk, Limit heap, int memberCount, @Nullable String refusal) {
+public record WriteLimits(
+        Limit disk, Limit heap, int memberCount, @Nullable String refusal) {
     /** A writeset is on the disk in the log and in the store. */
     private static final int DISK_COPY_COUNT = 2;
 
@@ -26,8 +27,10 @@ public record WriteLimits(Limit disk, Limit heap, int memberCount, @Nullable Str
 
     /** Fails a transaction that adds data, and has written {@code encodedBytes} so far, unless the disks have room. */
     public void checkDiskSpace(long encodedBytes) {
-        if (refusal != null) { throw new TransactionException(TransactionException.Reason.DISK_FULL, refusal); }
-if (DISK_COPY_COUNT * encodedBytes >= disk.sizeBytes()) {
+        if (refusal != null) {
+            throw new TransactionException(TransactionException.Reason.DISK_FULL, refusal);
+        }
+        if (DISK_COPY_COUNT * encodedBytes >= disk.sizeBytes()) {
             throw new TransactionException(
                     TransactionException.Reason.DISK_FULL,
                     "The table is full: the disk of %s has %d MiB left for new data. Delete data or add disk space"

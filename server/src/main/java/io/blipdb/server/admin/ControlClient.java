@@ -2,6 +2,7 @@ package io.blipdb.server.admin;
 
 import com.google.common.net.HostAndPort;
 import io.blipdb.replication.verification.ChecksumReport;
+import io.blipdb.server.archive.BacklogGuard;
 import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.SecretFiles;
@@ -53,6 +54,11 @@ public final class ControlClient implements NodeControl {
     public long createBackup(Path directory) throws IOException {
         return Long.parseLong(client.postJson(
                 ControlEndpoint.BACKUP_PATH, token, directory.toAbsolutePath().toString()));
+    }
+
+    /** See {@link BacklogGuard#acceptGap}. */
+    public long acceptArchiveGap() throws IOException {
+        return Long.parseLong(client.postJson(ControlEndpoint.ARCHIVE_GAP_PATH, token, Map.of()));
     }
 
     @Override

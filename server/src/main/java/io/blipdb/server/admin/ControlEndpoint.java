@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.ByteStreams;
 import com.google.common.net.HttpHeaders;
 import com.sun.net.httpserver.HttpExchange;
+import io.blipdb.server.archive.BacklogGuard;
 import io.blipdb.server.config.SecretFiles;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -22,6 +23,7 @@ public final class ControlEndpoint {
     static final String DISK_CONFIRMATION_PATH = PATH_PREFIX + "disk-confirmation";
     static final String FOUNDING_PERMIT_PATH = PATH_PREFIX + "founding-permit";
     static final String BACKUP_PATH = PATH_PREFIX + "backup";
+    static final String ARCHIVE_GAP_PATH = PATH_PREFIX + "archive-gap";
     static final String CHECKSUMS_PATH = PATH_PREFIX + "checksums";
     static final String ROOT_ACCOUNT_PATH = PATH_PREFIX + "root-account";
     static final String TOKEN_FILE_NAME = "control-token";
@@ -29,10 +31,12 @@ public final class ControlEndpoint {
     private static final int MAX_REQUEST_BYTES = 128 << 10;
 
     private final NodeControl control;
+    private final BacklogGuard backlogGuard;
     private final byte[] expectedAuthorization;
 
-    public ControlEndpoint(NodeControl control, Path dataDirectory) throws IOException {
+    public ControlEndpoint(NodeControl control, BacklogGuard backlogGuard, Path dataDirectory) throws IOException {
         this.control = control;
+        this.backlogGuard = backlogGuard;
         String token = SecretFiles.generateSecret();
         SecretFiles.writeSecret(dataDirectory.resolve(TOKEN_FILE_NAME), token);
         expectedAuthorization = ("Bearer " + token).getBytes(UTF_8);
@@ -55,6 +59,7 @@ public final class ControlEndpoint {
                 yield Response.ofText(HttpURLConnection.HTTP_OK, "permitted");
             }
             case BACKUP_PATH -> Response.ofJson(control.createBackup(Path.of(readRequest(exchange, String.class))));
+            case ARCHIVE_GAP_PATH -> Response.ofJson(backlogGuard.acceptGap());
             case CHECKSUMS_PATH -> {
                 // The server's request timeout runs until the body is consumed.
                 exchange.getRequestBody().close();

@@ -93,11 +93,17 @@ final class ArchiveCoverage {
                 .map(member -> member.member().name())
                 .toList();
         return status.listAllMembers().stream()
-                .filter(member -> !archiverNames.isEmpty() && member.reachable() && isBacklogFull(member.member().id()))
+                .filter(member -> !archiverNames.isEmpty()
+                        && member.reachable()
+                        && isBacklogFull(member.member().id()))
                 .findFirst()
-                .map(member -> ("The table is full: the archive of %s lacks the commits after seqno %d, and the log of %s"
-                                + " has no room for more. Repair the archive, or run `blipdb backup accept-gap`")
-                        .formatted(String.join(" and ", archiverNames), coveredSeqno, member.member().name()));
+                .map(member ->
+                        ("The table is full: the archive of %s lacks the commits after seqno %d, and the log of %s"
+                                        + " has no room for more. Repair the archive, or run `blipdb backup accept-gap`")
+                                .formatted(
+                                        String.join(" and ", archiverNames),
+                                        coveredSeqno,
+                                        member.member().name()));
     }
 
     private boolean isBacklogFull(int memberId) {

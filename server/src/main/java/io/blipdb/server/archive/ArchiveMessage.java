@@ -27,7 +27,9 @@ sealed interface ArchiveMessage {
         var writer = new BinaryWriter(32);
         switch (this) {
             case Report(long coveredSeqno, Set<Integer> archiverIds, RetentionStatus log) -> {
-                writer.writeByte(REPORT_TYPE).writeVarint(coveredSeqno).writeList(archiverIds, id -> writer.writeVarint(id));
+                writer.writeByte(REPORT_TYPE)
+                        .writeVarint(coveredSeqno)
+                        .writeList(archiverIds, id -> writer.writeVarint(id));
                 writer.writeVarint(log.firstSeqno()).writeBoolean(log.isArchiveBacklogFull());
             }
             case EntriesRequest(long seqno) -> writer.writeByte(REQUEST_TYPE).writeVarint(seqno);

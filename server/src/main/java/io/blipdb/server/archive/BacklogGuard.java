@@ -73,7 +73,8 @@ public final class BacklogGuard implements Closeable {
         new CoverageFile(dataDirectory)
                 .readContent()
                 .filter(content -> !content.archiverIds().isEmpty())
-                .ifPresent(content -> runtime.retainUnarchived(content.coveredSeqno() + 1).join());
+                .ifPresent(content ->
+                        runtime.retainUnarchived(content.coveredSeqno() + 1).join());
     }
 
     public static BacklogGuard start(GroupRuntime runtime, Replica replica, Path dataDirectory, boolean isArchiving)
@@ -114,7 +115,8 @@ public final class BacklogGuard implements Closeable {
         if (status.clusterVersion() < VersionRange.VERSION_5) {
             return localEntries;
         }
-        long firstSeqno = coverage.listHolderIds(status, seqno).isEmpty() ? coverage.findContinuationSeqno(status, seqno) : seqno;
+        long firstSeqno =
+                coverage.listHolderIds(status, seqno).isEmpty() ? coverage.findContinuationSeqno(status, seqno) : seqno;
         if (firstSeqno >= localEntries.getFirst().seqno()) {
             return localEntries;
         }

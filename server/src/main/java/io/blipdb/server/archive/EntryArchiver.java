@@ -22,7 +22,7 @@ final class EntryArchiver extends ArchiveTask {
     private final Path archive;
     private final GroupRuntime runtime;
     private final ProtocolGroup group;
-private final BacklogGuard guard;
+    private final BacklogGuard guard;
     private long clusterId;
     private long nextSeqno;
     private long recordedGapSeqno;
@@ -33,7 +33,7 @@ private final BacklogGuard guard;
         super(MAX_FILE_BYTES);
         this.archive = archive;
         this.runtime = runtime;
-this.guard = guard;
+        this.guard = guard;
         this.group = runtime.getGroup();
     }
 
@@ -57,7 +57,9 @@ this.guard = guard;
             findResumePosition();
         }
         List<LogEntry> entries = group.readCommitted(nextSeqno, READ_BYTES).join();
-if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) { entries = guard.readMissingEntries(nextSeqno, entries); }
+        if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) {
+            entries = guard.readMissingEntries(nextSeqno, entries);
+        }
         if (entries.isEmpty()) {
             return false;
         }
@@ -87,7 +89,7 @@ if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) { entries = g
         archivedSeqno = entries.getLast().seqno();
         nextSeqno = entries.getLast().seqno() + 1;
         runtime.retainBacklog(nextSeqno);
-guard.recordArchivedSeqno(archivedSeqno);
+        guard.recordArchivedSeqno(archivedSeqno);
         // A read also ends at the end of a log segment, so a short one does not prove that there is no backlog.
         return sizeBytes >= READ_BYTES / 2 || group.getStatus().committedSeqno() - archivedSeqno > entries.size();
     }
@@ -107,7 +109,7 @@ guard.recordArchivedSeqno(archivedSeqno);
         lastMissingSeqno = Math.max(lastMissingSeqno, recordedGapSeqno);
         archivedSeqno = lastSeqno;
         nextSeqno = lastSeqno + 1;
-guard.recordArchivedSeqno(lastSeqno);
+        guard.recordArchivedSeqno(lastSeqno);
     }
 
     /** Starts the archive anew if its last entry is not in the cluster's history. */

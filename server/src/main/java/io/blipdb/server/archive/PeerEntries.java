@@ -37,10 +37,16 @@ final class PeerEntries {
     }
 
     void handleRequest(int senderId, EntriesRequest request) {
-        var _ = group.readCommitted(request.seqno(), REPLY_BYTES).thenAcceptAsync(entries -> {
-            boolean hasEntry = !entries.isEmpty() && entries.getFirst().seqno() == request.seqno();
-            messenger.sendMessage(senderId, new EntriesReply(request.seqno(), hasEntry ? entries : List.of()).encode());
-        }, Thread::startVirtualThread);
+        var _ = group.readCommitted(request.seqno(), REPLY_BYTES)
+                .thenAcceptAsync(
+                        entries -> {
+                            boolean hasEntry =
+                                    !entries.isEmpty() && entries.getFirst().seqno() == request.seqno();
+                            messenger.sendMessage(
+                                    senderId,
+                                    new EntriesReply(request.seqno(), hasEntry ? entries : List.of()).encode());
+                        },
+                        Thread::startVirtualThread);
     }
 
     void handleReply(EntriesReply reply) {

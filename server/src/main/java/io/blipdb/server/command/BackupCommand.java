@@ -77,6 +77,15 @@ public final class BackupCommand {
                 "Deleted %d bytes from %s, and kept everything after seqno %d.%n", deletedBytes, archive, seqno);
     }
 
+    @Command(
+            name = "accept-gap",
+            description = "Let writes resume while no archive accepts entries. No restore can cross the gap.")
+    void acceptGap(@Mixin ConfigOption configOption) throws IOException {
+        System.out.printf(
+                "Writes resume, and the archive may lack commits through seqno %d. Take a new backup.%n",
+                configOption.connectToNode().acceptArchiveGap());
+    }
+
     private static void restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)
             throws IOException {
         ArchiveReader archive = OfflineRecovery.openArchive(directory, options.archives);

@@ -47,8 +47,8 @@ final class DataLayers implements Closeable {
     private final Path storeDirectory;
     private final LogWriter binaryLogWriter;
 
-/** A measurement by the open store deletes the ballast if the volume is exhausted. */
-private volatile Runnable spaceCheck = () -> {};
+    /** A measurement by the open store deletes the ballast if the volume is exhausted. */
+    private volatile Runnable spaceCheck = () -> {};
 
     DataLayers(NodeConfig config) throws IOException {
         this.config = config;
@@ -78,7 +78,9 @@ private volatile Runnable spaceCheck = () -> {};
         binaryLogWriter.deleteFilesIfSpaceIsShort();
         int segmentBytes = (int)
                 Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
-        GroupRuntime.Options options = new GroupRuntime.Options(logDirectory, () -> spaceCheck.run(),
+        GroupRuntime.Options options = new GroupRuntime.Options(
+                logDirectory,
+                () -> spaceCheck.run(),
                 new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
                 WitnessFile.openWitness(config),
                 config.resolveListenAddress(config.local().ports().peer()),
@@ -92,7 +94,7 @@ private volatile Runnable spaceCheck = () -> {};
                 storeDirectory,
                 new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()),
                 ballast::adjustTo);
-spaceCheck = diskStore::checkDiskSpace;
+        spaceCheck = diskStore::checkDiskSpace;
         var store = new BufferedStore(diskStore, resources.getStoreHeapBytes(), storeDirectory);
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),

@@ -1,6 +1,5 @@
 package io.blipdb.server.node;
 
-import io.blipdb.server.archive.BacklogGuard;
 import com.google.common.io.Closer;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
@@ -14,6 +13,7 @@ import io.blipdb.replication.node.Replica;
 import io.blipdb.server.admin.AdminServer;
 import io.blipdb.server.admin.ControlEndpoint;
 import io.blipdb.server.admin.NodeEndpoint;
+import io.blipdb.server.archive.BacklogGuard;
 import io.blipdb.server.archive.LogArchiver;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
@@ -53,7 +53,7 @@ public final class Node {
     private final GroupRuntime runtime;
     private final Replica replica;
     private final BacklogGuard backlogGuard;
-private final Optional<LogArchiver> archiver;
+    private final Optional<LogArchiver> archiver;
     private final MySqlServer sqlServer;
     private volatile boolean isDraining;
 
@@ -79,12 +79,13 @@ private final Optional<LogArchiver> archiver;
         });
         firstView.thenRunAsync(this::revokeFoundingPermit, Thread::startVirtualThread);
         boolean isArchiving = config.archiveDirectory().isPresent();
-BacklogGuard.restorePins(runtime, config.dataDirectory(), isArchiving);
+        BacklogGuard.restorePins(runtime, config.dataDirectory(), isArchiving);
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
         backlogGuard = closer.register(BacklogGuard.start(runtime, replica, config.dataDirectory(), isArchiving));
-archiver = config.archiveDirectory()
-                .map(archive -> closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
+        archiver = config.archiveDirectory()
+                .map(archive -> closer.register(
+                        new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
 
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(),
@@ -145,7 +146,9 @@ archiver = config.archiveDirectory()
                 replica.getTrafficMessenger());
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
         ControlEndpoint control = new ControlEndpoint(
-                new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());
+                new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()),
+                backlogGuard,
+                config.dataDirectory());
         closer.register(AdminServer.start(
                 config.resolveListenAddress(config.local().ports().admin()), new NodeEndpoint(monitor, control)));
     }

@@ -92,10 +92,28 @@ class ArchiveCoverageTest {
     private static GroupStatus createStatus(int memberCount, List<Integer> runningIds) {
         List<MemberStatus> members = IntStream.range(0, memberCount)
                 .mapToObj(id -> new MemberStatus(
-                        MemberSpecification.parseMember(id, "m" + id + "=127.0.0.1").toMember(),
-                        true, runningIds.contains(id), 1000, 1000, VersionRange.SUPPORTED))
+                        MemberSpecification.parseMember(id, "m" + id + "=127.0.0.1")
+                                .toMember(),
+                        true,
+                        runningIds.contains(id),
+                        1000,
+                        1000,
+                        VersionRange.SUPPORTED))
                 .toList();
         return new GroupStatus(
-                1, VersionRange.VERSION_5, true, "", new View(1, runningIds), 1, 0, 1000, 1000, 0, false, members, List.of(), _ -> true);
+                1,
+                VersionRange.VERSION_5,
+                true,
+                "",
+                new View(1, runningIds),
+                1,
+                0,
+                1000,
+                1000,
+                0,
+                false,
+                members,
+                List.of(),
+                _ -> true);
     }
 }

@@ -68,7 +68,8 @@ class HeapBudgetTest {
         return new WriteLimits(
                 new WriteLimits.Limit("node1", Long.MAX_VALUE),
                 new WriteLimits.Limit("node1", budget.heapBytes()),
-                memberCount, null);
+                memberCount,
+                null);
     }
 
     private static boolean isAdmitted(WriteLimits limits, long sizeBytes) {

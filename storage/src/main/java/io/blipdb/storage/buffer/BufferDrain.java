@@ -57,7 +57,7 @@ final class BufferDrain {
         try {
             for (int index = 0; index < stageEnds.length; index++) {
                 AddressList addresses = stages.get(index);
-Iterable<List<Mutation>> batches = () -> new EntryBatches(buffer.getArena(), addresses, pacer);
+                Iterable<List<Mutation>> batches = () -> new EntryBatches(buffer.getArena(), addresses, pacer);
                 if (stageEnds.length == 1) {
                     backingStore.flushSortedBatches(batches, recoveryPoint, pacer::finishStep);
                 } else {

@@ -1,6 +1,5 @@
 package io.blipdb.storage.rocks;
 
-import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -13,6 +12,7 @@ import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -63,7 +63,7 @@ public final class RocksStore implements Store {
     }
 
     /** {@code spaceListener} receives each measurement of the volume, on any thread. */
-public static RocksStore open(Path directory, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
+    public static RocksStore open(Path directory, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
         RocksLibrary.loadLibrary();
         var store = new RocksStore(directory, settings, spaceListener);
         store.spaceGovernor.start();
@@ -113,9 +113,11 @@ public static RocksStore open(Path directory, RocksSettings settings, Consumer<D
     }
 
     /** Measures the volume on the calling thread, and passes the result to the {@code spaceListener}. */
-public void checkDiskSpace() { spaceGovernor.runCheck(); }
+    public void checkDiskSpace() {
+        spaceGovernor.runCheck();
+    }
 
-private void expediteCompaction(DiskSpace space) {
+    private void expediteCompaction(DiskSpace space) {
         if (space.isFull() || spaceGovernor.isBacklogTooLarge()) {
             rateLimit.removeLimit();
         }
@@ -193,8 +195,8 @@ private void expediteCompaction(DiskSpace space) {
     private void prepareFlush(RecoveryPoint recoveryPoint) {
         spaceGovernor.setRecoveryPointBytes(recoveryPoint.state().length);
         // RocksDB cannot repeat its own writes, so the ballast must be gone before they start.
-checkDiskSpace();
-spaceGovernor.awaitFlushSpace(database);
+        checkDiskSpace();
+        spaceGovernor.awaitFlushSpace(database);
     }
 
     /** Usually bypasses the memtable. */
@@ -206,15 +208,15 @@ spaceGovernor.awaitFlushSpace(database);
             Store.super.flushSortedBatches(batches, recoveryPoint, pacer);
             return;
         }
-List<Mutation> record = database.getRecoveryRecord().encode(recoveryPoint);
-Path file;
-try {
- file = writeTableFile(batches, record, pacer);
-} catch (StorageException | UncheckedIOException failure) {
- LOGGER.warn("Repeating a flush that failed: {}", failure.toString());
- checkDiskSpace();
- file = writeTableFile(batches, record, pacer);
-}
+        List<Mutation> record = database.getRecoveryRecord().encode(recoveryPoint);
+        Path file;
+        try {
+            file = writeTableFile(batches, record, pacer);
+        } catch (StorageException | UncheckedIOException failure) {
+            LOGGER.warn("Repeating a flush that failed: {}", failure.toString());
+            checkDiskSpace();
+            file = writeTableFile(batches, record, pacer);
+        }
         database.ingestFile(file, recoveryPoint.seqno());
         database.execute(rocks -> {
             spaceGovernor.getReclaimer().recordFlush(rocks, rocks.getLatestSequenceNumber());
@@ -223,21 +225,25 @@ try {
         Directories.deleteRecursively(file.resolveSibling(""));
     }
 
-private Path writeTableFile(Iterable<List<Mutation>> batches, List<Mutation> record, BooleanSupplier pacer) {
- Path staging = directory.prepareStagingDirectory();
- Directories.createDirectories(staging);
- Path file = staging.resolve("flush.sst");
- return database.execute(rocks -> {
-  try (Options flushOptions = settings.createFlushOptions(); var writer = new TableFileWriter(file, flushOptions)) {
-   writer.openFile();
-   for (List<Mutation> batch : batches) { spaceGovernor.getReclaimer().countMutations(batch); writer.addMutations(batch); }
-   writer.addMutations(record);
-   writer.finishFile(pacer);
-   rateLimit.recordFlush(rocks, writer.getWrittenBytes());
-   return file;
-  }
- });
-}
+    private Path writeTableFile(Iterable<List<Mutation>> batches, List<Mutation> record, BooleanSupplier pacer) {
+        Path staging = directory.prepareStagingDirectory();
+        Directories.createDirectories(staging);
+        Path file = staging.resolve("flush.sst");
+        return database.execute(rocks -> {
+            try (Options flushOptions = settings.createFlushOptions();
+                    var writer = new TableFileWriter(file, flushOptions)) {
+                writer.openFile();
+                for (List<Mutation> batch : batches) {
+                    spaceGovernor.getReclaimer().countMutations(batch);
+                    writer.addMutations(batch);
+                }
+                writer.addMutations(record);
+                writer.finishFile(pacer);
+                rateLimit.recordFlush(rocks, writer.getWrittenBytes());
+                return file;
+            }
+        });
+    }
 
     @Override
     public void expediteFlushes() {

@@ -1,7 +1,7 @@
 package io.blipdb.storage.rocks;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.LinuxFiles;
@@ -124,14 +124,19 @@ final class SpaceGovernor implements AutoCloseable {
     }
 
     /** Takes a measurement on the calling thread, and returns the milliseconds until the next one is due. */
-@CanIgnoreReturnValue
-synchronized long runCheck() {
-Database database = databases.get(); try { return database.execute(rocks -> checkSpace(database, rocks)) / MAX_FILL_BYTES_PER_MILLI; }
-catch (RuntimeException failure) { LOGGER.warn("Cannot check the disk space of {}: {}", directory, failure.toString()); return MAX_INTERVAL_MILLIS; }
-}
+    @CanIgnoreReturnValue
+    synchronized long runCheck() {
+        Database database = databases.get();
+        try {
+            return database.execute(rocks -> checkSpace(database, rocks)) / MAX_FILL_BYTES_PER_MILLI;
+        } catch (RuntimeException failure) {
+            LOGGER.warn("Cannot check the disk space of {}: {}", directory, failure.toString());
+            return MAX_INTERVAL_MILLIS;
+        }
+    }
 
-private void runPeriodicCheck() {
-long intervalMillis = runCheck();
+    private void runPeriodicCheck() {
+        long intervalMillis = runCheck();
         var _ = timer.schedule(
                 this::runPeriodicCheck,
                 Math.clamp(intervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),

@@ -1,19 +1,19 @@
 package io.blipdb.storage.rocks;
 
-import com.google.common.collect.Iterables;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,24 +71,28 @@ class RecoveryRecordTest {
     }
 
     @Test
-void flushThatFailsWhileItWritesItsFileIsRepeated() throws InterruptedException {
- byte[] state = createRandomBytes(500_000);
- var attemptCount = new AtomicInteger();
- List<Mutation> batch = List.of(new Mutation.Put(Longs.toByteArray(2), new byte[1]));
- Iterable<List<Mutation>> batches = Iterables.transform(List.of(batch), mutations -> {
-  if (attemptCount.incrementAndGet() == 1) { throw new UncheckedIOException(new IOException("No space left on device")); }
-  return mutations;
- });
- try (RocksStore store = RocksStore.open(directory, SETTINGS)) {
-  store.flushSortedBatches(batches, new RecoveryPoint(2, state, true), () -> true);
+    void flushThatFailsWhileItWritesItsFileIsRepeated() throws InterruptedException {
+        byte[] state = createRandomBytes(500_000);
+        var attemptCount = new AtomicInteger();
+        List<Mutation> batch = List.of(new Mutation.Put(Longs.toByteArray(2), new byte[1]));
+        Iterable<List<Mutation>> batches = Iterables.transform(List.of(batch), mutations -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+            return mutations;
+        });
+        try (RocksStore store = RocksStore.open(directory, SETTINGS)) {
+            store.flushSortedBatches(batches, new RecoveryPoint(2, state, true), () -> true);
 
-  while (store.getDurableSeqno() < 2) { Thread.sleep(1); }
-  assertThat(attemptCount).hasValue(2);
-  assertThat(store.readRecoveryPoint().state()).isEqualTo(state);
- }
-}
+            while (store.getDurableSeqno() < 2) {
+                Thread.sleep(1);
+            }
+            assertThat(attemptCount).hasValue(2);
+            assertThat(store.readRecoveryPoint().state()).isEqualTo(state);
+        }
+    }
 
-private void flushAndVerify(RocksStore store, RecoveryPoint point) throws InterruptedException {
+    private void flushAndVerify(RocksStore store, RecoveryPoint point) throws InterruptedException {
         List<Mutation> batch = List.of(new Mutation.Put(Longs.toByteArray(point.seqno()), new byte[1]));
         if (random.nextBoolean()) {
             store.flushSortedBatches(List.of(batch), point, () -> true);

@@ -1,29 +1,29 @@
 package io.blipdb.testkit.operations;
 
+import static io.blipdb.testkit.operations.Operator.executeScript;
+import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.storage.Directories;
-import java.sql.SQLException;
-import java.util.List;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import static io.blipdb.testkit.operations.Operator.executeScript;
-import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.storage.Directories;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -171,7 +171,8 @@ class ArchiveOutageTest {
                 executeSql(connection, SMALL_INSERT);
                 // A backup flushes the store, after which the log may discard what precedes it.
                 new ControlClient(writer.getConfig())
-                        .createBackup(Files.createTempDirectory(directory, "flush").resolve("backup"));
+                        .createBackup(
+                                Files.createTempDirectory(directory, "flush").resolve("backup"));
             }
         }
     }
@@ -191,7 +192,9 @@ class ArchiveOutageTest {
     private static void assertRefused(ThrowingCallable write) {
         assertThatThrownBy(write)
                 .hasMessageContainingAll("the archive of node1", "blipdb backup accept-gap")
-                .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(1114));
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getErrorCode()).isEqualTo(1114));
     }
 
     private void restoreLastCommit() throws Exception {

@@ -83,7 +83,7 @@ class DiskFailureTest {
         executeSql(healthy, "CREATE TABLE shop.posters (image LONGBLOB)");
         Path filler = full.getConfig().dataDirectory().resolve("filler");
         fillVolume(filler);
-waitUntil("the node frees its ballast", () -> Files.notExists(filler.resolveSibling("ballast")));
+        waitUntil("the node frees its ballast", () -> Files.notExists(filler.resolveSibling("ballast")));
         fillVolume(filler);
         waitUntil("the node with the full disk exits", () -> {
             executeSql(healthy, "INSERT INTO shop.posters VALUES (REPEAT(UUID(), 5000))");

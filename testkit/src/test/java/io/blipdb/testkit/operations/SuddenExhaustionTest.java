@@ -30,7 +30,8 @@ class SuddenExhaustionTest {
 
     @ParameterizedTest
     @EnumSource
-    void failedWriteIsRepeatedWithTheSpaceOfTheBallast(FirstWriter firstWriter, @TempDir Path directory) throws Exception {
+    void failedWriteIsRepeatedWithTheSpaceOfTheBallast(FirstWriter firstWriter, @TempDir Path directory)
+            throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         LocalCluster cluster = Operator.createCluster(directory, 1);
         LocalNode node = cluster.getNode("node1");
@@ -45,19 +46,25 @@ class SuddenExhaustionTest {
                 Operator.waitUntil("the ballast exists", () -> Files.exists(dataDirectory.resolve("ballast")));
 
                 // Unlike a request for more, this one does not also take the blocks of the ballast.
-                runCommand("sh", "-c", "fallocate --length %d %s || true".formatted(dataDirectory.toFile().getFreeSpace(), dataDirectory.resolve("filler")));
+                runCommand(
+                        "sh",
+                        "-c",
+                        "fallocate --length %d %s || true"
+                                .formatted(dataDirectory.toFile().getFreeSpace(), dataDirectory.resolve("filler")));
                 if (firstWriter == FirstWriter.STORE) {
                     control.createBackup(directory.resolve("backup"));
                 }
                 int rowCount = 1;
                 SQLException failure;
-                while ((failure = catchThrowableOfType(SQLException.class, () -> executeSql(connection, INSERT))) == null) {
+                while ((failure = catchThrowableOfType(SQLException.class, () -> executeSql(connection, INSERT)))
+                        == null) {
                     rowCount++;
                 }
 
                 assertThat(Files.readString(node.getLogFile())).doesNotContain("Stopping");
                 assertThat(failure.getErrorCode()).isEqualTo(1114);
-                assertThat(executeSql(connection, "SELECT COUNT(*) FROM shop.posters")).containsExactly(Integer.toString(rowCount));
+                assertThat(executeSql(connection, "SELECT COUNT(*) FROM shop.posters"))
+                        .containsExactly(Integer.toString(rowCount));
             }
         }
     }
