@@ -20,3 +20,7 @@ which is a minority of five. Resuming would then lose commits, so `threeOfFourFo
 | Wait only if a restored minority could hide the growth | This was built. It passes seed 1362, but restored founders then split the cluster again if they are half of the listed members, or their files list only a part of its growth. |
 
 **Test.** `SimulatedGrowthRollbackTest.votersResumeAfterRebootsWithoutAnAddedMemberThatHasNeverRun` is expected to fail.
+
+## Closed
+
+[Limited growth](limited-growth.md) refuses the fifth member while one of four is down, so the wait is gone, and both seeds are back in `RandomSimulationTest`. It remains only for the newcomer of a change that lifts the limit, which must have run.

@@ -14,3 +14,8 @@ In the test three of the five configured members have no usable copy when the tw
 and the first newcomer's vote decides nothing. A fix therefore withholds that vote until the second newcomer runs, and meanwhile acknowledges commits that are on two of five configured members instead of three.
 
 **Test.** `SimulatedOperationsTest.majorityOfBothTheOldAndTheNewMembersCommitsDuringAChange` is expected to fail.
+
+## Closed
+
+A second newcomer is refused while the first has no vote, and the voters change in one step: weights wait for the newcomer, and a sequencer that is being replaced resigns first, where it used to stay as an extra voter.
+Only a change that keeps none of the running voters still passes through such a set. If a newcomer stops just as it gets its vote while one of three is down, two of four members are no majority.

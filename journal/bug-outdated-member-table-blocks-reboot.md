@@ -15,3 +15,7 @@ A table from `config add-member` that no `member add` followed has the same effe
 **Why the fix stays.** Restored founders see the same log and files when that member has a vote and commits that they lack. Without the wait they sold a seat twice. This bug keeps the data.
 
 **Tests.** `SimulatedGrowthRollbackTest.membersResumeAfterRebootsWithoutOneThatWasRemovedAtClusterVersion3` and `membersResumeAfterRebootsIfOneFileListsAMemberThatTheLogLacks` are expected to fail.
+
+## Closed
+
+With [limited growth](limited-growth.md), a log of cluster version 5 waits for no member that only a file lists. An earlier log must still wait, because its release allowed any growth. That ends with the upgrade, and `/ready` names the table to delete.

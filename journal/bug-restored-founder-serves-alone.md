@@ -19,3 +19,7 @@ that machine is undone by the restore. The same holds for all members of any ear
 
 **What protects.** The witness, unless the machine rebooted; a `blipdb.toml` that lists a later member; any later member that is running and can connect. A founder that has served alone stops when it hears of a commit that it lacks.
 For several founders, see [their own bug](bug-restored-founders-split-cluster.md).
+
+## Closed
+
+The second run is refused: a single member grows only with `--confirm-no-earlier-snapshots`. See [limited growth](limited-growth.md), and `SimulatedGrowthLimitTest`. A growth that an earlier release made stays an assumption.

@@ -42,3 +42,7 @@ One file that lists an absent future member now suffices for the wait. `node rec
 If no founder that a quorum needs lists a later member, the founders' disks, files and messages equal those of a cluster that lost power at the time of the snapshots, which must resume:
 the argument for [one founder](bug-restored-founder-serves-alone.md) applies unchanged. `restoredFoundersWaitIfNoFileListsTheLaterMembers` is expected to fail.
 The argument does not cover a file of a founder that has served since its start, which is still ignored: that process no longer connects to members outside its log.
+
+## Closed
+
+[Limited growth](limited-growth.md) refuses every change after which a restored minority could elect, whatever the files list. The rules above remain for logs below cluster version 5.

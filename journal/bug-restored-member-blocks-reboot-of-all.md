@@ -30,3 +30,8 @@ A to E have the same disks, files and messages in both. In the second run three 
 that grow to five. Had A been restored in place, the second run would [lose the commit](bug-restored-founders-split-cluster.md), because it would equal a plain reboot; a replaced disk is the one sign that it was none.
 
 **Tests.** `SimulatedGrowthRollbackTest.replacedDiskCompletesNoQuorumOfFoundersWhoseFilesLackTheLaterMembers` is the second run. `SimulatedRollbackTest.allMembersResumeAfterRebootsWithReplacedDisks`, the first, is expected to fail.
+
+## Closed
+
+[Limited growth](limited-growth.md) refuses the second run, so the second attempt is restored for logs of cluster version 5. The election needs every voter, and a majority with their incarnations.
+An empty disk also learns the cluster id from a majority of the members in its file, since one outdated table otherwise kept it out of that election.

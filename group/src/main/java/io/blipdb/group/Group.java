@@ -72,8 +72,8 @@ public interface Group {
 
     /**
      * Replaces the configured members, which adds, removes or reweights some. Fails unless a quorum of the new members is
-     * reachable within the eviction timeout. Completes once the votes follow the new list, which waits for every
-     * newcomer to catch up.
+     * reachable within the eviction timeout, at most one member is new, and the change obeys the growth limit. Completes
+     * once the votes follow the new list, which waits for the newcomer to catch up.
      */
     CompletableFuture<Void> reconfigure(List<Member> members);
 

@@ -67,7 +67,10 @@ public final class FrameDecoder {
             case BARRIER_REQUEST -> new Message.BarrierRequest(source.getLong());
             case BARRIER_REPLY -> new Message.BarrierReply(source.getLong(), LogPosition.readFrom(source));
             case RECONFIGURATION ->
-                new Message.Reconfiguration(source.getLong(), Member.validateAll(MembershipCodec.readMembers(source)));
+                new Message.Reconfiguration(
+                        source.getLong(),
+                        Member.validateAll(MembershipCodec.readMembers(source)),
+                        source.hasRemaining() && Buffers.readBoolean(source));
             case DIRECT -> new Message.Direct(Buffers.readEnum(source, Channel.values()), Buffers.readBytes(source));
         };
     }

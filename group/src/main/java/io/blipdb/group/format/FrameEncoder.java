@@ -123,9 +123,13 @@ public final class FrameEncoder {
 
     private ByteBuffer writeReconfiguration(Message.Reconfiguration reconfiguration) {
         List<Member> members = reconfiguration.members();
-        ByteBuffer target =
-                allocateBuffer(Frame.Type.RECONFIGURATION, Long.BYTES + MembershipCodec.getMembersSizeBytes(members));
+        int flagBytes = reconfiguration.excludesEarlierSnapshots() ? 1 : 0;
+        ByteBuffer target = allocateBuffer(
+                Frame.Type.RECONFIGURATION, Long.BYTES + MembershipCodec.getMembersSizeBytes(members) + flagBytes);
         MembershipCodec.writeMembers(target.putLong(reconfiguration.baseVersion()), members);
+        if (reconfiguration.excludesEarlierSnapshots()) {
+            Buffers.writeBoolean(target, true);
+        }
         return target;
     }
 

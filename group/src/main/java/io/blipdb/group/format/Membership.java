@@ -69,12 +69,28 @@ public record Membership(
         return isJoint() ? Math.min(value, voterSets.getLast().findQuorumValue(valueFunction, isConfirmed)) : value;
     }
 
-    /** Returns whether every quorum includes a quorum of the configured members with their configured weights. */
+    /** Returns whether every quorum includes a quorum of the configured members with their configured weights, from now on. */
     public boolean isInForce() {
-        return voterSets
-                .getLast()
-                .mapVoters(voter -> voter.withIncarnation(Voter.UNASSIGNED_INCARNATION))
-                .equals(VoterSet.createUnassigned(members));
+        return voterSets.getLast().hasSameWeights(VoterSet.createUnassigned(members)) && isChangeDecided();
+    }
+
+    /** Returns false for a joint membership that may still return to its old voters. */
+    public boolean isChangeDecided() {
+        return !isGrowthLimited() || getVoterHistory().coversChange(voterSets.getFirst(), voterSets.getLast());
+    }
+
+    /** Returns whether all later changes of voters obey the {@link VoterHistory}. */
+    public boolean isGrowthLimited() {
+        return RollbackEvidence.hasVoterHistory(clusterVersion);
+    }
+
+    public VoterHistory getVoterHistory() {
+        return evidence.voterHistory();
+    }
+
+    /** Returns whether {@code next} may replace the first voter set if the members in {@code holderMask} log that. */
+    public boolean permitsVoters(VoterSet next, long holderMask) {
+        return !isGrowthLimited() || getVoterHistory().permitsChange(voterSets.getFirst(), next, holderMask);
     }
 
     public boolean isVoter(int memberId, long incarnation) {
@@ -146,7 +162,7 @@ public record Membership(
     }
 
     public Membership withClusterVersion(int newVersion) {
-        return new Membership(
+        Membership changed = new Membership(
                 newVersion,
                 clusterId,
                 configurationVersion,
@@ -157,6 +173,8 @@ public record Membership(
                 viewId,
                 sessions,
                 evidence);
+        boolean hasUnrecordedChanges = changed.isGrowthLimited() && !isGrowthLimited() && configurationVersion > 0;
+        return hasUnrecordedChanges ? changed.withVoterHistory(VoterHistory.UNRECORDED) : changed;
     }
 
     public Membership withClusterId(long newClusterId) {
@@ -256,6 +274,15 @@ public record Membership(
                 viewId + 1,
                 newSessions,
                 evidence);
+    }
+
+    public Membership withVoterHistory(VoterHistory history) {
+        return withEvidence(new RollbackEvidence(evidence.generations(), evidence.epochStarts(), history));
+    }
+
+    /** Starts the waiver of the growth limit, or ends it. Below cluster version 5 there is no limit to waive. */
+    public Membership withWaiver(boolean excludesEarlierSnapshots) {
+        return withVoterHistory(getVoterHistory().withWaiver(excludesEarlierSnapshots && isGrowthLimited()));
     }
 
     public Membership withEvidence(RollbackEvidence newEvidence) {

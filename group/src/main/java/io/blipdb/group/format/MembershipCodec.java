@@ -33,7 +33,7 @@ public final class MembershipCodec {
                         .putLong(session.sessionId())
                         .putLong(session.joinViewId()));
         if (hasEvidence(membership)) {
-            membership.evidence().writeTo(target);
+            membership.evidence().writeTo(target, membership.clusterVersion());
         }
         return target.array();
     }
@@ -55,7 +55,7 @@ public final class MembershipCodec {
                 Buffers.readList(source, () -> readVoterSet(source)),
                 source.getLong(),
                 Buffers.readList(source, () -> new Session(source.get(), source.getLong(), source.getLong())),
-                source.hasRemaining() ? RollbackEvidence.readFrom(source) : RollbackEvidence.EMPTY);
+                source.hasRemaining() ? RollbackEvidence.readFrom(source, clusterVersion) : RollbackEvidence.EMPTY);
     }
 
     static void writeMembers(ByteBuffer target, List<Member> members) {
@@ -124,7 +124,7 @@ public final class MembershipCodec {
             }
         }
         if (hasEvidence(membership)) {
-            sizeBytes += membership.evidence().getSizeBytes();
+            sizeBytes += membership.evidence().getSizeBytes(membership.clusterVersion());
         }
         return sizeBytes + getMembersSizeBytes(membership.members()) + getMembersSizeBytes(membership.removedMembers());
     }

@@ -115,8 +115,14 @@ public sealed interface Message {
     /** The answer to a {@link BarrierRequest}, which also answers all earlier rounds. */
     record BarrierReply(long roundId, LogPosition durable) implements Message {}
 
-    /** Asks the sequencer to replace the members if the configuration is still at {@code baseVersion}. */
-    record Reconfiguration(long baseVersion, List<Member> members) implements Message {}
+    /**
+     * Asks the sequencer to replace the members if the configuration is still at {@code baseVersion}.
+     *
+     * @param excludesEarlierSnapshots see {@link VoterHistory.Coverage#WAIVED}; false below cluster version 5, and then
+     *     takes no bytes
+     */
+    record Reconfiguration(long baseVersion, List<Member> members, boolean excludesEarlierSnapshots)
+            implements Message {}
 
     /** A point-to-point payload of the consumer. */
     record Direct(Channel channel, byte[] payload) implements Message {}

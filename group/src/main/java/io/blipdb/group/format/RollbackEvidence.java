@@ -1,5 +1,6 @@
 package io.blipdb.group.format;
 
+import io.blipdb.group.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -9,9 +10,11 @@ import java.util.List;
  *
  * @param generations the voters' {@link Metadata#generation}, where that is not the first
  * @param epochStarts the earliest known committed positions of the last epochs, in ascending order
+ * @param voterHistory recorded from cluster version 5 on
  */
-public record RollbackEvidence(List<DiskGeneration> generations, List<LogPosition> epochStarts) {
-    public static final RollbackEvidence EMPTY = new RollbackEvidence(List.of(), List.of());
+public record RollbackEvidence(
+        List<DiskGeneration> generations, List<LogPosition> epochStarts, VoterHistory voterHistory) {
+    public static final RollbackEvidence EMPTY = new RollbackEvidence(List.of(), List.of(), VoterHistory.EMPTY);
 
     /** The membership is part of every delivery position, so its size is bounded. */
     public static final int MAX_EPOCH_COUNT = 32;
@@ -40,11 +43,14 @@ public record RollbackEvidence(List<DiskGeneration> generations, List<LogPositio
         return LogPosition.ZERO;
     }
 
-    int getSizeBytes() {
-        return 2 * Integer.BYTES + generations.size() * GENERATION_BYTES + epochStarts.size() * LogPosition.SIZE_BYTES;
+    int getSizeBytes(int clusterVersion) {
+        return 2 * Integer.BYTES
+                + generations.size() * GENERATION_BYTES
+                + epochStarts.size() * LogPosition.SIZE_BYTES
+                + (hasVoterHistory(clusterVersion) ? voterHistory.getSizeBytes() : 0);
     }
 
-    void writeTo(ByteBuffer target) {
+    void writeTo(ByteBuffer target, int clusterVersion) {
         Buffers.writeList(
                 target,
                 generations,
@@ -52,11 +58,19 @@ public record RollbackEvidence(List<DiskGeneration> generations, List<LogPositio
                         .putLong(recorded.incarnation())
                         .putLong(recorded.generation()));
         Buffers.writeList(target, epochStarts, start -> start.writeTo(target));
+        if (hasVoterHistory(clusterVersion)) {
+            voterHistory.writeTo(target);
+        }
     }
 
-    static RollbackEvidence readFrom(ByteBuffer source) {
+    static RollbackEvidence readFrom(ByteBuffer source, int clusterVersion) {
         return new RollbackEvidence(
                 Buffers.readList(source, () -> new DiskGeneration(source.get(), source.getLong(), source.getLong())),
-                Buffers.readList(source, () -> LogPosition.readFrom(source)));
+                Buffers.readList(source, () -> LogPosition.readFrom(source)),
+                hasVoterHistory(clusterVersion) ? VoterHistory.readFrom(source) : VoterHistory.EMPTY);
+    }
+
+    static boolean hasVoterHistory(int clusterVersion) {
+        return clusterVersion >= VersionRange.VERSION_5;
     }
 }

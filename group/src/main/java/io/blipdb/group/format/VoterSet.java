@@ -78,6 +78,15 @@ public record VoterSet(List<Voter> voters) {
         return null;
     }
 
+    /** Returns whether {@code other} has the same members with the same weights, in whichever incarnations. */
+    public boolean hasSameWeights(VoterSet other) {
+        return withoutIncarnations().equals(other.withoutIncarnations());
+    }
+
+    VoterSet withoutIncarnations() {
+        return mapVoters(voter -> voter.withIncarnation(Voter.UNASSIGNED_INCARNATION));
+    }
+
     public VoterSet mapVoters(UnaryOperator<Voter> mapper) {
         return new VoterSet(voters.stream().map(mapper).toList());
     }

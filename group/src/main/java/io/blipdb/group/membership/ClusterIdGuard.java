@@ -5,9 +5,13 @@ import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Keeps members of different clusters apart, and lets a member with an empty disk learn which cluster it is in. */
 public final class ClusterIdGuard {
@@ -55,10 +59,14 @@ public final class ClusterIdGuard {
         return echo.voting() && echo.incarnation() == replica.getIncarnation();
     }
 
+    /** The file may list members that never run, so a majority of its other members can stand for all. */
     private boolean isUndisputed(long clusterId) {
-        return context.peers().getRemotes().stream()
+        List<Peer> remotes = context.peers().getRemotes();
+        List<Long> ids = remotes.stream()
                 .map(peer -> reportedIds.get(peer.getId()))
-                .allMatch(reportedId ->
-                        reportedId != null && (reportedId == clusterId || reportedId == Membership.NO_CLUSTER));
+                .filter(Objects::nonNull)
+                .toList();
+        return ids.stream().allMatch(id -> id == clusterId || id == Membership.NO_CLUSTER)
+                && (ids.size() == remotes.size() || 2 * Collections.frequency(ids, clusterId) > remotes.size());
     }
 }

@@ -73,7 +73,7 @@ public final class DiskConfirmation {
                 && peer.getAcknowledged().seqno() >= freshSeqno;
     }
 
-    /** No quorum can check a member that is a quorum by itself. It waits for all members that it knows of. */
+    /** No quorum can check a member that is a quorum by itself. It waits for all that may have a vote. */
     private boolean isSoleVoterWithBestLog() {
         Membership membership = replica.getMembership();
         return replica.getRole() != Role.STARTING
@@ -81,8 +81,11 @@ public final class DiskConfirmation {
                 && membership.voterSets().stream()
                         .anyMatch(set -> set.isQuorum(
                                 voter -> voter.memberId() == context.config().localId()))
-                && peers.getRemotes().stream()
-                        .allMatch(peer ->
-                                peer.isInContact() && !peer.getStatus().last().isAfter(replica.getLast()));
+                && peers.getRemotes().stream().allMatch(this::hasNoLaterCommits);
+    }
+
+    private boolean hasNoLaterCommits(Peer peer) {
+        boolean hasBetterLog = peer.getStatus().last().isAfter(replica.getLast());
+        return peers.mayHaveVote(peer) ? peer.isInContact() && !hasBetterLog : !(peer.isHeard() && hasBetterLog);
     }
 }

@@ -26,7 +26,8 @@ final class EvidencePlanner {
 
     /** The sequencer must have committed an entry of its epoch, so that all epoch starts in its log are committed. */
     RollbackEvidence planEvidence(Membership membership) {
-        return new RollbackEvidence(planGenerations(membership), planEpochStarts(membership.evidence()));
+        return new RollbackEvidence(
+                planGenerations(membership), planEpochStarts(membership.evidence()), membership.getVoterHistory());
     }
 
     private List<DiskGeneration> planGenerations(Membership membership) {

@@ -27,6 +27,7 @@ public final class MembershipPlanner {
     private final Peers peers;
     private final Sequencer sequencer;
     private final VoterPlanner voterPlanner;
+    private final GrowthLimiter growthLimiter;
     private final EvidencePlanner evidencePlanner;
     private final ConditionTimer settleTimer;
 
@@ -35,28 +36,36 @@ public final class MembershipPlanner {
         this.replica = context.replica();
         this.peers = context.peers();
         this.sequencer = sequencer;
-        this.voterPlanner = new VoterPlanner(context);
+        this.growthLimiter = new GrowthLimiter(context);
+        this.voterPlanner = new VoterPlanner(context, growthLimiter);
         this.evidencePlanner = new EvidencePlanner(context);
         this.settleTimer = new ConditionTimer(context.clock());
     }
 
     public void onReconfiguration(Message.Reconfiguration request) {
         Membership membership = replica.getMembership();
-        if (mayAppend() && request.baseVersion() == membership.configurationVersion()) {
-            sequencer.appendMembership(membership.withMembers(request.members()));
+        // Starting or ending a waiver would change the decision about a joint membership. The request is repeated.
+        if (mayAppend() && !membership.isJoint() && request.baseVersion() == membership.configurationVersion()) {
+            appendMembership(membership.withMembers(request.members()).withWaiver(request.excludesEarlierSnapshots()));
         }
     }
 
     public void onTick() {
         if (!mayAppend()) {
             settleTimer.reset();
+            growthLimiter.resetTimer();
             return;
         }
         Membership next = planNextMembership(replica.getMembership());
         if (next != null) {
             settleTimer.reset();
-            sequencer.appendMembership(next);
+            appendMembership(next);
         }
+    }
+
+    /** A waiver ends with the entry that completes its change. */
+    private void appendMembership(Membership next) {
+        sequencer.appendMembership(next.isInForce() && !next.isJoint() ? next.withWaiver(false) : next);
     }
 
     /** Quorums of successive memberships intersect only if each is committed, in this epoch, before the next. */
@@ -69,7 +78,7 @@ public final class MembershipPlanner {
     private @Nullable Membership planNextMembership(Membership membership) {
         VoterSet current = membership.voterSets().getLast();
         if (membership.isJoint()) {
-            return membership.withVoterSets(List.of(current));
+            return growthLimiter.planAfterJoint(membership);
         }
         int commonVersion = peers.findCommonVersion();
         if (membership.clusterVersion() < commonVersion) {

@@ -1,7 +1,6 @@
 package io.blipdb.group.membership;
 
 import io.blipdb.group.Member;
-import io.blipdb.group.format.FormerMember;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.VoterSet;
@@ -34,16 +33,19 @@ public final class Reconfigurer {
         this.resendTimer = new IntervalTimer(context.clock(), context.timeouts().handoverNanos());
     }
 
-    public void addRequest(List<Member> members, CompletableFuture<Void> result) {
+    public void addRequest(List<Member> members, boolean excludesEarlierSnapshots, CompletableFuture<Void> result) {
         Membership membership = deliverer.getMembership();
-        String rejection = findRejection(membership, members);
+        String rejection = findRejection(membership.withWaiver(excludesEarlierSnapshots), members);
         if (rejection != null) {
             result.completeExceptionally(new IllegalStateException(rejection));
             return;
         }
         failRequest("the change was replaced by a later one before it was in force");
         pending = new Request(
-                new Message.Reconfiguration(membership.configurationVersion(), members),
+                new Message.Reconfiguration(
+                        membership.configurationVersion(),
+                        members,
+                        excludesEarlierSnapshots && membership.isGrowthLimited()),
                 result,
                 context.clock().getNowNanos());
         sent = false;
@@ -51,9 +53,12 @@ public final class Reconfigurer {
 
     /** Rejects the request unless the delivered members are {@code expectedMembers}, from which it was derived. */
     public void addRequestIfUnchanged(
-            List<Member> expectedMembers, List<Member> members, CompletableFuture<Void> result) {
+            List<Member> expectedMembers,
+            List<Member> members,
+            boolean excludesEarlierSnapshots,
+            CompletableFuture<Void> result) {
         if (deliverer.getMembership().members().equals(expectedMembers)) {
-            addRequest(members, result);
+            addRequest(members, excludesEarlierSnapshots, result);
         } else {
             result.completeExceptionally(
                     new IllegalStateException("the members were changed concurrently; list them and retry"));
@@ -87,21 +92,48 @@ public final class Reconfigurer {
     }
 
     private void sendRequest(Request request) {
-        List<Member> members = request.message().members();
-        sent = sent || VoterSet.createUnassigned(members).isQuorum(voter -> hasAnswered(voter.memberId(), request));
+        String obstacle = sent ? null : findObstacle(request);
+        if (obstacle != null) {
+            failAfterTimeout(request, "nothing was changed, because " + obstacle);
+            return;
+        }
+        sent = true;
         Peer sequencer = context.findSequencer();
-        if (!sent) {
-            List<String> absentNames = members.stream()
-                    .filter(member -> !hasAnswered(member.id(), request))
-                    .map(Member::name)
-                    .toList();
-            failAfterTimeout(
-                    request,
-                    "nothing was changed, because the new members have no quorum without the unreachable %s"
-                            .formatted(absentNames));
-        } else if (sequencer != null && resendTimer.tryAcquire()) {
+        if (sequencer != null && resendTimer.tryAcquire()) {
             context.messenger().sendMessage(sequencer.getId(), request.message());
         }
+    }
+
+    /** Returns why the request cannot be sent yet, or null. */
+    private @Nullable String findObstacle(Request request) {
+        Membership membership =
+                deliverer.getMembership().withWaiver(request.message().excludesEarlierSnapshots());
+        List<Member> members = request.message().members();
+        VoterSet voters = VoterSet.createUnassigned(members);
+        if (!voters.isQuorum(voter -> hasAnswered(voter.memberId(), request))) {
+            return "the new members have no quorum without the unreachable " + listAbsentNames(members, request);
+        }
+        if (membership.isJoint()) {
+            return "the previous change of voters is not complete";
+        }
+        // Rebooted voters wait for the newcomer of such a change, so it must exist.
+        List<String> absentNewcomers = listAbsentNames(MemberChangeRules.listNewcomers(membership, members), request);
+        if (membership.getVoterHistory().isWaived() && !absentNewcomers.isEmpty()) {
+            return "--confirm-no-earlier-snapshots needs the new member to run; start " + absentNewcomers;
+        }
+        long answeredMask = context.peers().createMask(peer -> hasAnswered(peer.getId(), request));
+        if (!membership.permitsVoters(voters, answeredMask)) {
+            return "without the unreachable %s, %s"
+                    .formatted(listAbsentNames(membership.members(), request), MemberChangeRules.GROWTH_LIMIT_REASON);
+        }
+        return null;
+    }
+
+    private List<String> listAbsentNames(List<Member> members, Request request) {
+        return members.stream()
+                .filter(member -> !hasAnswered(member.id(), request))
+                .map(Member::name)
+                .toList();
     }
 
     /** A newcomer gets no heartbeats that it could echo, but sends its own. */
@@ -135,23 +167,6 @@ public final class Reconfigurer {
         if (!primaryTracker.isPrimary()) {
             return "this member is outside the primary component";
         }
-        for (Member existing : membership.listAllMembers()) {
-            if (members.stream()
-                    .anyMatch(member ->
-                            member.id() == existing.id() && !member.name().equals(existing.name()))) {
-                return "member id %d is still in use by %s".formatted(existing.id(), existing.name());
-            }
-        }
-        for (FormerMember former : membership.formerMembers()) {
-            if (!former.name().equals(FormerMember.UNKNOWN_NAME)
-                    && members.stream()
-                            .anyMatch(member ->
-                                    member.id() == former.id() && !member.name().equals(former.name()))) {
-                return ("member id %d was issued to %s, and ids are not reused; give the new member an unused id in its"
-                                + " blipdb.toml, in members.toml and in --id")
-                        .formatted(former.id(), former.name());
-            }
-        }
-        return null;
+        return MemberChangeRules.findViolation(membership, members);
     }
 }

@@ -92,7 +92,7 @@ public final class RollbackGuard {
         boolean connected = count > 0 || context.peers().canElect(Peer::isLocal);
         long contactNanos = context.timeouts().contactNanos();
         // An unlisted member has to dial, and the one with the higher id first waits for a contact period.
-        boolean isComplete = (remotes.isEmpty() && mayHaveUnlistedPeers())
+        boolean isComplete = (remotes.stream().noneMatch(context.peers()::mayHaveVote) && mayHaveUnlistedPeers())
                 ? absentPeerTimer.hasHeld(true, 2 * contactNanos)
                 : (count == remotes.size() || absentPeerTimer.hasHeld(connected, contactNanos));
         if (isComplete) {

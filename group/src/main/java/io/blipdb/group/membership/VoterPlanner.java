@@ -20,8 +20,10 @@ final class VoterPlanner {
 
     private final NodeContext context;
     private final Peers peers;
+    private final GrowthLimiter growthLimiter;
 
-    VoterPlanner(NodeContext context) {
+    VoterPlanner(NodeContext context, GrowthLimiter growthLimiter) {
+        this.growthLimiter = growthLimiter;
         this.context = context;
         this.peers = context.peers();
     }
@@ -34,34 +36,44 @@ final class VoterPlanner {
             return isCaughtUp(peer) ? voter.withIncarnation(peer.getIncarnation()) : voter;
         });
         VoterSet configured = planConfiguredVoters(membership, refreshed);
-        if (canCommit(configured)) {
+        if (canCommit(configured) && growthLimiter.permitsChange(configured)) {
             return configured;
         }
         return canCommit(refreshed) ? refreshed : current;
     }
 
+    /**
+     * Changes the voters in one step. A set between the old and the new ones could lose its quorum while majorities of
+     * both run.
+     */
     private VoterSet planConfiguredVoters(Membership membership, VoterSet current) {
         List<Voter> voters = new ArrayList<>();
         for (Member member : membership.members()) {
             Voter voter = current.findVoter(member.id());
             Peer peer = peers.getPeer(member.id());
-            if (voter != null || isCaughtUp(peer)) {
-                voters.add(new Voter(
-                        member.id(), voter == null ? peer.getIncarnation() : voter.incarnation(), member.weight()));
+            if (voter == null && !isCaughtUp(peer)) {
+                return current;
             }
+            voters.add(new Voter(
+                    member.id(), voter == null ? peer.getIncarnation() : voter.incarnation(), member.weight()));
         }
-        // Removals wait for the newcomers, so that a replacement never lowers the number of copies.
-        boolean newcomerPending = voters.size() < membership.members().size();
-        for (Voter voter : current.voters()) {
-            // A sequencer that is being removed keeps its vote and resigns; its successor completes the change.
-            boolean retained =
-                    newcomerPending || voter.memberId() == context.config().localId();
-            if (retained && !membership.isConfigured(voter.memberId())) {
-                voters.add(voter);
+        // A sequencer that is being removed resigns, and its successor makes the change. Only a voter can succeed it.
+        int localId = context.config().localId();
+        if (!membership.isConfigured(localId)) {
+            if (hasSuccessor(membership)) {
+                return current;
             }
+            voters.addAll(current.voters().stream()
+                    .filter(voter -> voter.memberId() == localId)
+                    .toList());
         }
         voters.sort(Comparator.comparingInt(Voter::memberId));
         return new VoterSet(voters);
+    }
+
+    private boolean hasSuccessor(Membership membership) {
+        return peers.getRemotes().stream()
+                .anyMatch(peer -> membership.isConfigured(peer.getId()) && peers.isVoter(peer) && isCaughtUp(peer));
     }
 
     private boolean canCommit(VoterSet voters) {

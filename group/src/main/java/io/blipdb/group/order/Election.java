@@ -171,7 +171,7 @@ public final class Election {
     private Membership adoptPresentIncarnations() {
         Membership membership = replica.getMembership();
         if (membership.clusterId() == Membership.NO_CLUSTER) {
-            membership = membership.withClusterId(context.generateId()).withClusterVersion(peers.findCommonVersion());
+            membership = membership.withClusterId(context.generateId()).withClusterVersion(peers.findFoundingVersion());
         }
         return membership.withVoterSets(membership.voterSets().stream()
                 .map(set -> set.mapVoters(voter ->

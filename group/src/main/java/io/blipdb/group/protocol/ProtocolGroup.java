@@ -178,9 +178,17 @@ public final class ProtocolGroup implements Group, HostedProtocol {
 
     @Override
     public CompletableFuture<Void> reconfigure(List<Member> members) {
+        return reconfigure(members, false);
+    }
+
+    /**
+     * Like {@link #reconfigure(List)}. {@code excludesEarlierSnapshots} is the operator's statement that no disk will be
+     * rolled back to before this call, which lifts the growth limit.
+     */
+    public CompletableFuture<Void> reconfigure(List<Member> members, boolean excludesEarlierSnapshots) {
         List<Member> validated = Member.validateAll(members);
         CompletableFuture<Void> result = new CompletableFuture<>();
-        coreThread.execute(() -> getComponents().reconfigurer.addRequest(validated, result));
+        coreThread.execute(() -> getComponents().reconfigurer.addRequest(validated, excludesEarlierSnapshots, result));
         return result;
     }
 
@@ -188,11 +196,13 @@ public final class ProtocolGroup implements Group, HostedProtocol {
      * Like {@link #reconfigure}, but fails unless the members are {@code expectedMembers}. A caller cannot check that with
      * {@link #getStatus}, which is refreshed periodically.
      */
-    public CompletableFuture<Void> reconfigureIfUnchanged(List<Member> expectedMembers, List<Member> members) {
+    public CompletableFuture<Void> reconfigureIfUnchanged(
+            List<Member> expectedMembers, List<Member> members, boolean excludesEarlierSnapshots) {
         List<Member> validated = Member.validateAll(members);
         CompletableFuture<Void> result = new CompletableFuture<>();
-        coreThread.execute(
-                () -> getComponents().reconfigurer.addRequestIfUnchanged(expectedMembers, validated, result));
+        coreThread.execute(() -> getComponents()
+                .reconfigurer
+                .addRequestIfUnchanged(expectedMembers, validated, excludesEarlierSnapshots, result));
         return result;
     }
 

@@ -1,6 +1,7 @@
 package io.blipdb.group.protocol;
 
 import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.VoterSet;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Peers;
@@ -43,6 +44,12 @@ final class WaitingReasons {
             return "waiting to be added, because the log does not list this member";
         }
         if (!peers.isVoter(peers.getLocal())) {
+            Membership membership = context.replica().getMembership();
+            long presentMask = peers.createMask(this::isPresent);
+            if (!membership.permitsVoters(VoterSet.createUnassigned(membership.members()), presentMask)) {
+                return "waiting for a vote, because the change exceeds the growth limit; start all members, or repeat"
+                        + " `blipdb member add` with --confirm-no-earlier-snapshots";
+            }
             return "waiting for a vote, because the disk is new, restored or damaged and must catch up first";
         }
         if (!peers.canElect(Peer::isInContact)) {

@@ -6,6 +6,7 @@ import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The last committed membership and those after it, so that truncating the log restores the previous one. */
 final class MembershipHistory {
@@ -38,6 +39,11 @@ final class MembershipHistory {
         while (items.size() > 1 && items.get(1).seqno() <= seqno) {
             items.removeFirst();
         }
+    }
+
+    /** Returns whether {@code condition} holds whichever of the uncommitted memberships are truncated. */
+    boolean isAlwaysTrue(Predicate<Membership> condition) {
+        return items.stream().map(Item::membership).allMatch(condition);
     }
 
     Membership getLatest() {

@@ -87,6 +87,15 @@ public final class Peers {
         }
     }
 
+    /** Returns the members that satisfy {@code condition}, the local one included, with one bit per id. */
+    public long createMask(Predicate<Peer> condition) {
+        long mask = condition.test(getLocal()) ? 1L << config.localId() : 0;
+        for (Peer peer : remotes) {
+            mask |= condition.test(peer) ? 1L << peer.getId() : 0;
+        }
+        return mask;
+    }
+
     public boolean isVoter(Peer peer) {
         return replica.getMembership().isVoter(peer.getId(), peer.getIncarnation());
     }
@@ -145,16 +154,29 @@ public final class Peers {
                         this::isConfirmed);
     }
 
-    /**
-     * Returns whether the votes may be assigned anew, and {@code condition} holds for every member that has one. Members
-     * that only the configuration file lists count too unless they were removed, because a copied log may predate their addition.
-     */
+    /** Returns whether the votes may be assigned anew, and {@code condition} holds for every member that has one. */
     public boolean isUnanimous(Predicate<Peer> condition) {
         Membership membership = replica.getMembership();
         return replica.isMembershipKnown()
-                && mayAssignVotes(membership)
                 && membership.isUnanimous(voter -> condition.test(peersById[voter.memberId()]))
-                && remotes.stream().allMatch(peer -> membership.isConfigured(peer.getId()) || condition.test(peer));
+                && (mayAssignVotes(membership) ? includesFileMembers(condition) : mayReplaceFailedDisks(membership));
+    }
+
+    /** Members that only the file lists count unless they were removed, because a copied log may predate their addition. */
+    private boolean includesFileMembers(Predicate<Peer> condition) {
+        return remotes.stream()
+                .allMatch(peer -> replica.getMembership().isConfigured(peer.getId()) || condition.test(peer));
+    }
+
+    /**
+     * Some disk of every quorum has not failed, so the logs of all voters together hold every commit. The growth limit
+     * extends that to the entry that replaces these voters.
+     */
+    private boolean mayReplaceFailedDisks(Membership membership) {
+        return replica.isGrowthLimited()
+                && isMajority(_ -> true)
+                && !membership.isUnanimous(this::isCurrent)
+                && remotes.stream().noneMatch(this::isAwaitedNewcomer);
     }
 
     /** Returns whether the members that satisfy {@code condition} can elect a sequencer. */
@@ -164,7 +186,7 @@ public final class Peers {
 
     /**
      * Returns whether a member without a vote in the local log may have got one without the knowledge of the confirmed
-     * voters that satisfy {@code condition}. All unconfirmed voters may be a rolled-back minority of the grown cluster.
+     * voters that satisfy {@code condition}. See {@link #mayHaveVote}.
      */
     private boolean mayPredateGrowth(Predicate<Peer> condition) {
         return mayHaveForgottenCommits(condition) && remotes.stream().anyMatch(this::isAwaitedNewcomer);
@@ -186,8 +208,22 @@ public final class Peers {
     /** Returns whether the log or the configuration file lists {@code peer} without a vote, and its log may be better. */
     private boolean isAwaitedNewcomer(Peer peer) {
         return membersById.containsKey(peer.getId())
-                && replica.getMembership().voterSets().stream().allMatch(set -> set.findVoter(peer.getId()) == null)
-                && (!peer.isHeard() || peer.getStatus().last().isAfter(replica.getLast()));
+                && !hasLoggedVote(peer)
+                && (peer.isHeard() ? peer.getStatus().last().isAfter(replica.getLast()) : mayHaveVote(peer));
+    }
+
+    /**
+     * Returns whether {@code peer} has a vote in the local log, or may have got one that a rollback has hidden. Without the
+     * growth limit, all voters of the local log may be a minority of the grown cluster.
+     */
+    public boolean mayHaveVote(Peer peer) {
+        return hasLoggedVote(peer)
+                || !replica.isGrowthLimited()
+                || (replica.isGrowthLimitWaived() && replica.getMembership().isConfigured(peer.getId()));
+    }
+
+    private boolean hasLoggedVote(Peer peer) {
+        return (replica.getMembership().getVoterMask() & (1L << peer.getId())) != 0;
     }
 
     public boolean mayFoundCluster() {
@@ -200,13 +236,24 @@ public final class Peers {
 
     /** Returns the newest cluster version that every member of the log supports, which is 1 while one is absent. */
     public int findCommonVersion() {
+        return findCommonVersion(Peer::isHeard);
+    }
+
+    /** Every founder has reported its versions with its promise, even if it has been silent since. */
+    public int findFoundingVersion() {
+        return findCommonVersion(_ -> true);
+    }
+
+    private int findCommonVersion(Predicate<Peer> isPresent) {
         int version = VersionRange.SUPPORTED.newest();
         for (Member member : replica.getMembership().listAllMembers()) {
             Peer peer = peersById[member.id()];
             if (!peer.isLocal()) {
                 version = Math.min(
                         version,
-                        peer.isHeard() ? peer.getStatus().supportedVersions().newest() : 0);
+                        isPresent.test(peer)
+                                ? peer.getStatus().supportedVersions().newest()
+                                : 0);
             }
         }
         // No log has version 2, although release 0.1.0 advertises it.

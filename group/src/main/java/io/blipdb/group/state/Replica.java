@@ -12,6 +12,7 @@ import io.blipdb.group.format.Metadata;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.format.VoterHistory;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import java.util.List;
@@ -91,6 +92,20 @@ public final class Replica {
     /** Returns the newest membership in the log, committed or not. */
     public Membership getMembership() {
         return history.getLatest();
+    }
+
+    public long getMembershipSeqno() {
+        return history.getLatestSeqno();
+    }
+
+    /** Returns whether every change of voters after the commit position obeys the {@link VoterHistory}. */
+    boolean isGrowthLimited() {
+        return history.isAlwaysTrue(Membership::isGrowthLimited);
+    }
+
+    /** Returns whether the newcomers of the log may get their votes regardless of the {@link VoterHistory}. */
+    boolean isGrowthLimitWaived() {
+        return !history.isAlwaysTrue(membership -> !membership.getVoterHistory().isWaived());
     }
 
     public boolean isMembershipCommitted() {

@@ -47,7 +47,7 @@ class FrameCodecTest {
             new Message.PreVoteGrant(1, 2),
             new Message.BarrierRequest(1),
             new Message.BarrierReply(1, POSITION),
-            new Message.Reconfiguration(1, List.of(new Member(63, "nœud", "host", 4567, "zone", 2))),
+            new Message.Reconfiguration(1, List.of(new Member(63, "nœud", "host", 4567, "zone", 2)), false),
             new Message.Direct(Channel.ADMIN, new byte[] {1}));
 
     @Test
@@ -69,6 +69,15 @@ class FrameCodecTest {
                 12,
                 true,
                 new Message.Heartbeat(1, 2, 3, STATUS, echo, new Message.RollbackReport(7, POSITION, 0b1011)));
+
+        assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
+                .isEqualTo(frame);
+    }
+
+    @Test
+    void snapshotConfirmationSurvivesARoundTrip() {
+        List<Member> members = List.of(new Member(0, "node", "host", 4567, "zone", 1));
+        Frame frame = new Frame(11, 12, true, new Message.Reconfiguration(1, members, true));
 
         assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
                 .isEqualTo(frame);

@@ -46,12 +46,17 @@ class MembershipPlannerTest {
 
     @Test
     void removalPassesThroughAJointMembershipOneCommitAtATime() {
-        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4)));
+        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4), false));
         member.runForMillis(100, planner::onTick);
         assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3, 4));
 
         commitAndPlan();
         assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3));
+        assertThat(member.replica.getMembership().isInForce()).isFalse();
+
+        commitAndPlan();
+        assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3));
+        assertThat(member.replica.getMembership().isInForce()).isTrue();
 
         commitAndPlan();
         assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3));
@@ -61,7 +66,7 @@ class MembershipPlannerTest {
     void replacedMemberKeepsItsVoteWhileTheNewcomerIsAbsent() {
         List<Member> members = new ArrayList<>(listMembers().subList(0, 4));
         members.add(new Member(5, "node5", "test", 6, "", 1));
-        planner.onReconfiguration(new Message.Reconfiguration(0, members));
+        planner.onReconfiguration(new Message.Reconfiguration(0, members, false));
 
         commitAndPlan();
 
@@ -71,10 +76,10 @@ class MembershipPlannerTest {
 
     @Test
     void requestForAnEarlierConfigurationIsIgnored() {
-        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers()));
+        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers(), false));
         commitAndPlan();
 
-        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4)));
+        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4), false));
 
         assertThat(listMembers()).hasSize(5);
     }
@@ -96,6 +101,7 @@ class MembershipPlannerTest {
     }
 
     private void commitAndPlan() {
+        IntStream.range(0, 5).forEach(id -> member.getState(id).last = member.replica.getLast());
         member.replica.commitThrough(member.replica.getLast().seqno());
         member.runForMillis(100, planner::onTick);
     }

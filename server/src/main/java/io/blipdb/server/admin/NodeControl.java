@@ -9,7 +9,7 @@ import java.util.List;
 /** The operations that need the control token. Each blocks until it is complete. */
 public interface NodeControl {
     /** Replaces the configured members with {@code members}, provided that they are still {@code expectedMembers}. */
-    record MemberChange(List<Member> expectedMembers, List<Member> members) {}
+    record MemberChange(List<Member> expectedMembers, List<Member> members, boolean excludesEarlierSnapshots) {}
 
     /** Returns true once the change is in force, and false if it is committed but waits for an unreachable member. */
     boolean changeMembers(MemberChange change) throws IOException;

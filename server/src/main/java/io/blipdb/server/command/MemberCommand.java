@@ -20,6 +20,15 @@ import picocli.CommandLine.Parameters;
 /** {@code blipdb member}. */
 @Command(name = "member", description = "List or change the members of a running cluster.")
 public final class MemberCommand {
+    /** The option that lifts the growth limit. */
+    static final class SnapshotOption {
+        @Option(
+                names = "--confirm-no-earlier-snapshots",
+                description = "State that no snapshot or image of a current or former member's data volume exists,"
+                        + " which lifts the growth limit. Backups do not count.")
+        boolean excludesEarlierSnapshots;
+    }
+
     @Command(name = "list", description = "Show the configured members as one node sees them.")
     void listMembers(@Mixin ConfigOption configOption) throws IOException {
         NodeStatus status = configOption.connectToNode().fetchStatus();
@@ -65,11 +74,17 @@ public final class MemberCommand {
                             paramLabel = "ID",
                             description = "The id in the new member's configuration.")
                     int id,
-            @Mixin MemberOption option)
+            @Mixin MemberOption option,
+            @Mixin SnapshotOption snapshotOption)
             throws IOException {
         Member added = MemberSpecification.parseMember(id, option.specification).toMember();
         String replacedName = option.replacedName;
-        changeMembers(configOption, members -> {
+        changeMembers(configOption, snapshotOption, members -> {
+            // A change that waits at the growth limit is repeated with the confirmation.
+            if (snapshotOption.excludesEarlierSnapshots && members.contains(added)) {
+                members.removeIf(member -> member.name().equals(replacedName) && !member.equals(added));
+                return;
+            }
             if (replacedName != null) {
                 members.remove(findMember(members, replacedName));
             }
@@ -78,18 +93,22 @@ public final class MemberCommand {
     }
 
     @Command(name = "remove", description = "Remove a member, running or not.")
-    void removeMember(@Mixin ConfigOption configOption, @Parameters(paramLabel = "NAME") String name)
+    void removeMember(
+            @Mixin ConfigOption configOption,
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin SnapshotOption snapshotOption)
             throws IOException {
-        changeMembers(configOption, members -> members.remove(findMember(members, name)));
+        changeMembers(configOption, snapshotOption, members -> members.remove(findMember(members, name)));
     }
 
     @Command(name = "reweight", description = "Change a member's weight.")
     void reweightMember(
             @Mixin ConfigOption configOption,
             @Parameters(index = "0", paramLabel = "NAME") String name,
-            @Parameters(index = "1", paramLabel = "WEIGHT") int weight)
+            @Parameters(index = "1", paramLabel = "WEIGHT") int weight,
+            @Mixin SnapshotOption snapshotOption)
             throws IOException {
-        changeMembers(configOption, members -> {
+        changeMembers(configOption, snapshotOption, members -> {
             Member member = findMember(members, name);
             members.set(
                     members.indexOf(member),
@@ -97,14 +116,16 @@ public final class MemberCommand {
         });
     }
 
-    private static void changeMembers(ConfigOption configOption, Consumer<List<Member>> edit) throws IOException {
+    private static void changeMembers(
+            ConfigOption configOption, SnapshotOption snapshotOption, Consumer<List<Member>> edit) throws IOException {
         ControlClient client = configOption.connectToNode();
         List<Member> current =
                 client.fetchStatus().members().stream().map(MemberState::member).toList();
         List<Member> changed = new ArrayList<>(current);
         edit.accept(changed);
         System.out.println("The change takes effect once its quorum is reachable and every new member has caught up.");
-        if (client.changeMembers(new MemberChange(current, Member.validateAll(changed)))) {
+        if (client.changeMembers(
+                new MemberChange(current, Member.validateAll(changed), snapshotOption.excludesEarlierSnapshots))) {
             System.out.println("The change is in force.");
             return;
         }

@@ -31,7 +31,8 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
 
     @Override
     public boolean changeMembers(MemberChange change) {
-        CompletableFuture<Void> inForce = group.reconfigureIfUnchanged(change.expectedMembers(), change.members());
+        CompletableFuture<Void> inForce = group.reconfigureIfUnchanged(
+                change.expectedMembers(), change.members(), change.excludesEarlierSnapshots());
         Stopwatch absence = Stopwatch.createStarted();
         while (!inForce.isDone()) {
             if (!listMembers().equals(change.members()) || areAllNewcomersCatchingUp()) {

@@ -109,7 +109,10 @@ public final class RandomSimulation {
             }
         }
         confirmDisksIfNeeded(cluster, budget, stoppedIds);
-        simulation.awaitCommits();
+        // The growth limit may withhold a newcomer's vote until the stopped members return. The last phase awaits it.
+        simulation.awaitCommitsExcept(node -> !stoppedIds.isEmpty()
+                && budget.isAwaitingVote(node)
+                && node.getStatus().waitingReason().contains("growth limit"));
     }
 
     /** The operator vouches for the intact disks, but only if the running nodes cannot prove that they suffice. */

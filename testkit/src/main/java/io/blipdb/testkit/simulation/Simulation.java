@@ -12,6 +12,7 @@ import io.blipdb.testkit.simulation.workload.EventSchema;
 import io.blipdb.testkit.simulation.workload.Workload;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** A cluster with clients, and the steps that both random and scripted simulations consist of. */
 public final class Simulation implements AutoCloseable {
@@ -48,10 +49,16 @@ public final class Simulation implements AutoCloseable {
 
     /** Waits until the workload has committed a new write on every running member. */
     public void awaitCommits() {
+        awaitCommitsExcept(_ -> false);
+    }
+
+    /** Like {@link #awaitCommits}, without the members that satisfy {@code isExempt}. */
+    void awaitCommitsExcept(Predicate<SimulatedNode> isExempt) {
         long startNanos = scheduler.getNowNanos();
         awaitCondition(
                 "every running member commits",
-                () -> findRunningMembers().stream().allMatch(node -> workload.hasCommittedSince(node, startNanos)));
+                () -> findRunningMembers().stream()
+                        .allMatch(node -> workload.hasCommittedSince(node, startNanos) || isExempt.test(node)));
     }
 
     /** Stops the workload, lets the running members converge, and checks the history against their stores. */

@@ -45,11 +45,11 @@ class ConcurrentMemberChangeTest {
             Thread.sleep(2000 + round * 370L % 1000);
             List<Member> listedMembers = listMembers(client);
             List<Member> changedMembers = replaceZone(listedMembers, "zone" + round);
-            assertThat(client.changeMembers(new MemberChange(listedMembers, changedMembers)))
+            assertThat(client.changeMembers(new MemberChange(listedMembers, changedMembers, false)))
                     .isTrue();
 
-            IOException refusal = catchIOException(
-                    () -> client.changeMembers(new MemberChange(listedMembers, replaceZone(listedMembers, "other"))));
+            IOException refusal = catchIOException(() ->
+                    client.changeMembers(new MemberChange(listedMembers, replaceZone(listedMembers, "other"), false)));
 
             assertThat(refusal).as("the refusal of the second change").hasMessageContaining("changed concurrently");
             waitUntil("the first change is listed", () -> listMembers(client).equals(changedMembers));

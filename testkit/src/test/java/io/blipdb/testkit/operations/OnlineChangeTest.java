@@ -75,7 +75,9 @@ class OnlineChangeTest {
             waitForVote(replacement);
 
             runBlipDb(0, "member", "reweight", config, "node5", 2);
-            runBlipDb(0, "member", "remove", config, "node3");
+            // Snapshots of node1, the last founder, and of the removed ones would hold a quorum of the founders.
+            assertThat(runBlipDb(1, "member", "remove", config, "node3")).contains("nothing was changed");
+            runBlipDb(0, "member", "remove", config, "node3", "--confirm-no-earlier-snapshots");
             writer.waitForCommits();
             waitUntil(
                     "node3 is out of the view",

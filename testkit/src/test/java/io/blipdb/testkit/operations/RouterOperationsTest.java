@@ -44,7 +44,16 @@ class RouterOperationsTest {
                 LocalNode second = enlarged.getNode("node2");
                 second.start();
                 Operator.waitForLogMessage(second, "waiting for node1");
-                runBlipDb(0, "member", "add", formatConfigOption(first), "--id", 1, "--member", member);
+                runBlipDb(
+                        0,
+                        "member",
+                        "add",
+                        formatConfigOption(first),
+                        "--id",
+                        1,
+                        "--member",
+                        member,
+                        "--confirm-no-earlier-snapshots");
                 Operator.waitUntil(
                         "the router uses node2",
                         () -> router.getAdminClient().fetchText("/metrics").contains("node_healthy{node=\"node2\"} 1"));

@@ -12,15 +12,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomSimulationTest {
     private static final int SEED_COUNT = 2000;
 
-    /** These seeds reach a known issue, and run again as expected failures of {@link SimulatedGrowthRollbackTest}. */
-    static final List<Long> ABSENT_MEMBER_SEEDS = List.of(1362L, 1604L);
-
     @Test
     void invariantsHoldUnderRandomFaultsThatReachEveryRecoveryPath() {
         int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
         SeedSweep sweep = SeedSweep.runSeeds(1, SEED_COUNT, threadCount, _ -> {});
         assertThat(sweep.getFailures())
-                .filteredOn(result -> !ABSENT_MEMBER_SEEDS.contains(result.seed()))
                 .map(result -> "seed " + result.seed() + ": " + result.failure())
                 .isEmpty();
         assertThat(sweep.getCounts().elementSet())
@@ -35,6 +31,8 @@ class RandomSimulationTest {
                         "reconfiguration in force",
                         "configuration files stay stale",
                         "volume rolled back",
+                        "fault: rollback to before a change of members",
+                        "operator excludes earlier snapshots",
                         "operator confirms the intact disks",
                         "transaction UNKNOWN",
                         "speculative commit",

@@ -1,7 +1,11 @@
 package io.blipdb.testkit.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.Variant;
@@ -12,9 +16,11 @@ import io.blipdb.testkit.simulation.invariant.TransactionRecord;
 import io.blipdb.testkit.simulation.workload.Operation;
 import io.blipdb.testkit.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A simulated cluster under a conflict-free load, for tests that script their faults. All times are virtual. */
 final class ScriptedCluster implements AutoCloseable {
@@ -89,6 +95,34 @@ final class ScriptedCluster implements AutoCloseable {
                 .map(TransactionRecord::getLatency)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    static List<NodeStorage> snapshotVolumes(List<SimulatedNode> nodes) {
+        return nodes.stream().map(node -> node.getStorage().snapshotVolume()).toList();
+    }
+
+    /** Requests {@code members} on the sequencer, and returns the completed result. */
+    CompletableFuture<Void> changeMembers(List<Member> members, boolean excludesEarlierSnapshots) {
+        CompletableFuture<Void> result = excludesEarlierSnapshots
+                ? cluster.changeMembersWithoutLimit(getSequencer(), members)
+                : cluster.changeMembers(getSequencer(), members);
+        simulation.awaitCondition("the change is answered", result::isDone);
+        return result;
+    }
+
+    /** Starts the node of {@code member}, requests its addition, and returns the completed result. */
+    CompletableFuture<Void> addMember(Member member, boolean excludesEarlierSnapshots) {
+        List<Member> members = new ArrayList<>(cluster.findConfiguredMembers());
+        members.add(member);
+        cluster.startNode(cluster.getNode(member.id()));
+        return changeMembers(members, excludesEarlierSnapshots);
+    }
+
+    /** Adds {@code memberCount} new members one after another. */
+    void addMembers(int memberCount, boolean excludesEarlierSnapshots) {
+        for (int index = 0; index < memberCount; index++) {
+            assertThat(addMember(cluster.addNode(1), excludesEarlierSnapshots)).isCompleted();
+        }
     }
 
     /** Checks that all running members commit, and then the whole history. */

@@ -1,43 +1,38 @@
 package io.blipdb.testkit.simulation;
 
+import static io.blipdb.testkit.simulation.ScriptedCluster.snapshotVolumes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.blipdb.group.DivergenceException;
+import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
-import io.blipdb.group.format.Membership;
-import io.blipdb.group.format.MembershipCodec;
-import io.blipdb.group.format.Payloads;
-import io.blipdb.group.log.Log;
-import io.blipdb.group.log.LogEntry;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
-import io.blipdb.testkit.simulation.cluster.ForwardingLog;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
-import io.blipdb.testkit.simulation.cluster.Variant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Volumes that return to a time before the cluster grew. */
+/**
+ * Volumes that return to a time before the cluster grew beyond the growth limit, because their logs are from an earlier
+ * release or the operator's confirmation was false.
+ */
 class SimulatedGrowthRollbackTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void restoredFoundersWaitForTheMembersInTheirFiles(int founderCount) {
-        try (var test = new ScriptedCluster(founderCount)) {
+        try (var test = createVersion4Cluster(founderCount)) {
             List<SimulatedNode> founders = List.copyOf(test.cluster.getNodes());
             growAndRollBack(test, founders, provisionMembers(test, 3));
 
@@ -47,9 +42,9 @@ class SimulatedGrowthRollbackTest {
 
     @Test
     void founderThatMissedTheGrowthCompletesNoQuorumWithRestoredFounders() {
-        try (var test = new ScriptedCluster(3)) {
+        try (var test = createVersion4Cluster(3)) {
             test.cluster.getNode(2).kill();
-            test.simulation.awaitCommits();
+            test.runForMillis(1000);
             growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 2));
 
             assertFoundersWait(test, test.getNodes(0, 1, 2));
@@ -59,9 +54,9 @@ class SimulatedGrowthRollbackTest {
     /** Nodes 0 to 2 see what three of four members see after a reboot if the listed fifth was never added. */
     @Test
     void threeOfFourFoundersWaitIfTwoWereRestoredToBeforeTheFifthMember() {
-        try (var test = new ScriptedCluster(4)) {
+        try (var test = createVersion4Cluster(4)) {
             test.cluster.getNode(2).losePower();
-            test.simulation.awaitCommits();
+            test.runForMillis(1000);
             growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 1));
             test.cluster.getNode(3).kill();
 
@@ -72,17 +67,15 @@ class SimulatedGrowthRollbackTest {
     /** Node 1 is the only restored member of the new configuration. */
     @Test
     void replacedFounderCompletesNoQuorumWithARestoredFounder() {
-        try (var test = new ScriptedCluster(3)) {
+        try (var test = createVersion4Cluster(3)) {
             test.cluster.getNode(2).kill();
-            test.simulation.awaitCommits();
+            test.runForMillis(1000);
             List<NodeStorage> snapshots = snapshotVolumes(test.getNodes(0, 1));
             List<Member> foundingMembers = test.cluster.findConfiguredMembers();
             List<Member> members = new ArrayList<>(foundingMembers.subList(1, 3));
             members.add(test.cluster.addNode(1));
             test.cluster.startNode(test.cluster.getNode(3));
-            var result = test.cluster.changeMembers(test.cluster.getNode(1), members);
-            test.simulation.awaitCondition("the change is in force", result::isDone);
-            assertThat(result).isCompleted();
+            changeMembers(test, members);
             test.getNodes(0, 1, 3).forEach(SimulatedNode::losePower);
             test.runForMillis(500);
             test.getNodes(0, 1).forEach(node -> node.replaceStorage(snapshots.get(node.getId())));
@@ -97,7 +90,7 @@ class SimulatedGrowthRollbackTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void rebootedFoundersResumeOnceTheListedMemberStartsOrTheirDisksAreConfirmed(boolean isMemberStarted) {
-        try (var test = new ScriptedCluster(3)) {
+        try (var test = createVersion4Cluster(3)) {
             List<SimulatedNode> founders = test.getNodes(0, 1, 2);
             List<Member> listedMembers = new ArrayList<>(test.cluster.findConfiguredMembers());
             listedMembers.add(test.cluster.addNode(1));
@@ -118,7 +111,7 @@ class SimulatedGrowthRollbackTest {
 
     @Test
     void restoredFoundersWaitIfOneFileListsTheLaterMembers() {
-        try (var test = new ScriptedCluster(2)) {
+        try (var test = createVersion4Cluster(2)) {
             List<SimulatedNode> founders = test.getNodes(0, 1);
             List<Member> foundingMembers = test.cluster.findConfiguredMembers();
             growAndRollBack(test, founders, provisionMembers(test, 3));
@@ -130,13 +123,13 @@ class SimulatedGrowthRollbackTest {
 
     @Test
     void founderThatWasPartitionedDuringTheGrowthCompletesNoQuorumWithRestoredFounders() {
-        try (var test = new ScriptedCluster(3)) {
+        try (var test = createVersion4Cluster(3)) {
             List<Member> addedMembers = provisionMembers(test, 2);
             SimulatedNode founder = test.cluster.getNode(2);
             // The restart loads a file that lists addedMembers.
             founder.kill();
             test.cluster.startNode(founder);
-            test.simulation.awaitCommits();
+            test.runForMillis(1000);
             Runnable healAction = test.network.isolateNode(founder);
             test.runForMillis(12_000);
             growAndRollBack(test, test.getNodes(0, 1), addedMembers);
@@ -148,7 +141,8 @@ class SimulatedGrowthRollbackTest {
 
     @Test
     void restoredFoundersWaitIfTheirMembersChangedAtClusterVersion3() {
-        try (var test = new ScriptedCluster(ClusterProfile.createDefault(List.of(2, 2)), new Version3Recovery())) {
+        try (var test = new ScriptedCluster(
+                ClusterProfile.createDefault(List.of(2, 2)), new EarlierRelease(VersionRange.VERSION_3))) {
             changeMembers(
                     test,
                     test.cluster.findConfiguredMembers().stream()
@@ -209,7 +203,7 @@ class SimulatedGrowthRollbackTest {
 
     @Test
     void sequencerThatWasPartitionedDuringTheGrowthDoesNotContinueWithRestoredFounders() {
-        try (var test = new ScriptedCluster(3)) {
+        try (var test = createVersion4Cluster(3)) {
             SimulatedNode sequencer = test.getSequencer();
             List<SimulatedNode> followers = test.getFollowers();
             test.simulation.getWorkload().stop();
@@ -304,12 +298,12 @@ class SimulatedGrowthRollbackTest {
     @ParameterizedTest
     @CsvSource({"3, true", "3, false", "5, true", "5, false"})
     void replacedDiskCompletesNoQuorumOfFoundersWhoseFilesLackTheLaterMembers(int founderCount, boolean isFileCopy) {
-        try (var test = new ScriptedCluster(founderCount)) {
+        try (var test = createVersion4Cluster(founderCount)) {
             List<SimulatedNode> founders = List.copyOf(test.cluster.getNodes());
             List<Member> foundingMembers = test.cluster.findConfiguredMembers();
             int quorumSize = founderCount / 2 + 1;
             founders.subList(quorumSize, founderCount).forEach(SimulatedNode::losePower);
-            test.simulation.awaitCommits();
+            test.runForMillis(1000);
             growAndRollBack(test, founders.subList(0, quorumSize), provisionMembers(test, 2));
             SimulatedNode replacedNode = founders.getFirst();
             RandomGenerator random = test.scheduler.getRandom();
@@ -323,77 +317,43 @@ class SimulatedGrowthRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "restored_founders_split_cluster", message = "SequencerCompleteness")
-    void restoredFoundersWaitIfNoFileListsTheLaterMembers() {
-        try (var test = new ScriptedCluster(2)) {
-            List<SimulatedNode> founders = test.getNodes(0, 1);
-            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
-            growAndRollBack(test, founders, provisionMembers(test, 3));
-            founders.forEach(founder -> test.cluster.startNode(founder, foundingMembers, StartMode.JOIN));
-
-            assertFoundersWait(test, founders);
-        }
-    }
-
-    @Test
-    @ExpectedFailure(issue = "absent_new_member_blocks_reboot", message = "waiting for node3,")
-    void votersResumeAfterRebootsWithoutAnAddedMemberThatHasNeverRun() {
-        try (var test = new ScriptedCluster(3)) {
-            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
-            members.add(test.cluster.addNode(1));
-            test.cluster.changeMembers(test.getSequencer(), members);
-            test.simulation.awaitCondition(
-                    "the log lists node3",
-                    () -> test.cluster.findConfiguredMembers().equals(members));
-
-            assertResumeAfterReboots(test, test.getNodes(0, 1, 2), _ -> members);
-        }
-    }
-
-    @ParameterizedTest
-    @FieldSource("io.blipdb.testkit.simulation.RandomSimulationTest#ABSENT_MEMBER_SEEDS")
-    @ExpectedFailure(
-            issue = "absent_new_member_blocks_reboot",
-            message = "Progress: timed out waiting until every running member commits")
-    void rebootedVotersResumeWithoutAnAbsentNewMember(long seed) {
-        assertThat(RandomSimulation.runSeed(seed, Variant.PRODUCTION, _ -> {}).failure())
-                .isNull();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "outdated_member_table_blocks_reboot", message = "waiting for node3,")
-    void membersResumeAfterRebootsWithoutOneThatWasRemovedAtClusterVersion3() {
-        try (var test = new ScriptedCluster(ClusterProfile.createDefault(4), new Version3Recovery())) {
-            List<Member> foundingMembers = test.cluster.findConfiguredMembers();
-            test.cluster.getNode(3).kill();
-            test.simulation.awaitCommits();
-            changeMembers(test, foundingMembers.subList(0, 3));
-
-            assertResumeAfterReboots(test, test.getNodes(0, 1, 2), _ -> foundingMembers);
-        }
-    }
-
-    /** The log is the same whether node3 was never added, or its removal by an earlier release was not inferred. */
-    @Test
-    @ExpectedFailure(issue = "outdated_member_table_blocks_reboot", message = "waiting for node3,")
-    void membersResumeAfterRebootsIfOneFileListsAMemberThatTheLogLacks() {
-        try (var test = new ScriptedCluster(3)) {
+    void onlyRemovalsAndWeightsChangeUntilTheUpgradeIsComplete() {
+        try (var test = createVersion4Cluster(3)) {
             List<Member> members = test.cluster.findConfiguredMembers();
-            List<Member> listedMembers = new ArrayList<>(members);
-            listedMembers.add(test.cluster.addNode(1));
 
-            assertResumeAfterReboots(test, test.getNodes(0, 1, 2), nodeId -> nodeId == 2 ? listedMembers : members);
+            assertThat(test.addMember(test.cluster.addNode(1), true).exceptionNow())
+                    .hasMessageContaining("finish the upgrade first");
+            assertThat(test.cluster.findConfiguredMembers()).isEqualTo(members);
+
+            assertThat(test.changeMembers(members.subList(0, 2), true)).isCompleted();
+            verifyRecoveryAfterUpgrade(test);
         }
     }
 
-    private static void assertResumeAfterReboots(
-            ScriptedCluster test, List<SimulatedNode> nodes, IntFunction<List<Member>> listedMembersByNodeId) {
-        nodes.forEach(SimulatedNode::losePower);
-        nodes.forEach(node -> test.cluster.startNode(node, listedMembersByNodeId.apply(node.getId()), StartMode.JOIN));
-        test.runForMillis(10_000);
+    /** Such a log cannot tell the removed member from a later one. */
+    @Test
+    void rebootedMembersOfClusterVersion3ResumeOnceTheirFilesLackARemovedMember() {
+        try (var test =
+                new ScriptedCluster(ClusterProfile.createDefault(4), new EarlierRelease(VersionRange.VERSION_3))) {
+            List<SimulatedNode> nodes = test.getNodes(0, 1, 2);
+            List<Member> members = test.cluster.findConfiguredMembers().subList(0, 3);
+            test.cluster.getNode(3).kill();
+            test.runForMillis(1000);
+            changeMembers(test, members);
+            nodes.forEach(SimulatedNode::losePower);
+            nodes.forEach(test.cluster::startNode);
+            test.runForMillis(5000);
+            assertThat(nodes.getFirst().getStatus().waitingReason()).contains("if node3 was removed, delete its table");
 
-        assertThat(nodes).extracting(node -> node.getStatus().waitingReason()).containsOnly("");
-        test.verifyRecovery();
+            nodes.forEach(SimulatedNode::kill);
+            nodes.forEach(node -> test.cluster.startNode(node, members, StartMode.JOIN));
+
+            verifyRecoveryAfterUpgrade(test);
+        }
+    }
+
+    private static ScriptedCluster createVersion4Cluster(int nodeCount) {
+        return new ScriptedCluster(ClusterProfile.createDefault(nodeCount), new EarlierRelease(VersionRange.VERSION_4));
     }
 
     /** Simulations with one seed start alike. The invariants of a single one would not allow both histories. */
@@ -439,16 +399,17 @@ class SimulatedGrowthRollbackTest {
         }
     }
 
-    private static List<NodeStorage> snapshotVolumes(List<SimulatedNode> nodes) {
-        return nodes.stream().map(node -> node.getStorage().snapshotVolume()).toList();
-    }
-
     private static void assertFoundersWait(ScriptedCluster test, List<SimulatedNode> founders) {
         founders.forEach(test.cluster::startNode);
         assertThatCode(() -> test.runForMillis(5000)).doesNotThrowAnyException();
         assertThat(founders).noneMatch(SimulatedNode::isPrimary);
 
         test.simulation.startAllNodes();
+        verifyRecoveryAfterUpgrade(test);
+    }
+
+    private static void verifyRecoveryAfterUpgrade(ScriptedCluster test) {
+        ((EarlierRelease) test.cluster.getContext().variant()).upgradeAllMembers();
         test.verifyRecovery();
     }
 
@@ -457,44 +418,32 @@ class SimulatedGrowthRollbackTest {
     }
 
     private static List<SimulatedNode> addMembers(ScriptedCluster test, List<Member> addedMembers) {
-        List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
-        members.addAll(addedMembers);
         List<SimulatedNode> addedNodes = addedMembers.stream()
                 .map(member -> test.cluster.getNode(member.id()))
                 .toList();
         addedNodes.forEach(test.cluster::startNode);
-        changeMembers(test, members);
-        long startNanos = test.scheduler.getNowNanos();
+        for (Member member : addedMembers) {
+            changeMembers(
+                    test,
+                    Stream.concat(test.cluster.findConfiguredMembers().stream(), Stream.of(member))
+                            .toList());
+        }
         test.simulation.awaitCondition(
-                "every added member commits",
-                () -> addedNodes.stream()
-                        .allMatch(node -> test.simulation.getWorkload().hasCommittedSince(node, startNanos)));
+                "every added member is in a view", () -> addedNodes.stream().allMatch(SimulatedNode::isPrimary));
+        test.runForMillis(100);
         return addedNodes;
     }
 
     private static void changeMembers(ScriptedCluster test, List<Member> members) {
-        var result = test.cluster.changeMembers(test.getSequencer(), members);
-        test.simulation.awaitCondition("the change is in force", result::isDone);
-        assertThat(result).isCompleted();
-    }
-
-    /** A starting member reads the membership entries of its log as release 0.2.0 wrote them. */
-    private static final class Version3Recovery implements Variant {
-        @Override
-        public Log decorateLog(int nodeId, Log log) {
-            return new ForwardingLog(log) {
-                @Override
-                public List<LogEntry> readBlocking(long fromSeqno, int maxBytes) {
-                    return super.readBlocking(fromSeqno, maxBytes).stream()
-                            .map(entry -> Payloads.isMembership(entry.payload()) ? convertEntry(entry) : entry)
-                            .toList();
-                }
-            };
-        }
-
-        private static LogEntry convertEntry(LogEntry entry) {
-            Membership membership = MembershipCodec.decode(entry.payload()).withClusterVersion(VersionRange.VERSION_3);
-            return new LogEntry(entry.seqno(), entry.epoch(), MembershipCodec.encode(membership));
+        if (test.cluster.getContext().variant() instanceof EarlierRelease release) {
+            release.requestMembers(members);
+            test.runForMillis(2000);
+            assertThat(test.getStatus().listAllMembers())
+                    .allMatch(GroupStatus.MemberStatus::voting)
+                    .extracting(GroupStatus.MemberStatus::member)
+                    .isEqualTo(members);
+        } else {
+            assertThat(test.changeMembers(members, true)).isCompleted();
         }
     }
 }

@@ -1,11 +1,9 @@
 package io.blipdb.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.SimulatedNetwork;
@@ -49,15 +47,17 @@ class SimulatedOperationsTest {
     @Test
     void singleMemberGrowsIntoACluster() {
         try (var test = new ScriptedCluster(1)) {
-            List<Member> members = List.of(
-                    test.cluster.findConfiguredMembers().getFirst(), test.cluster.addNode(1), test.cluster.addNode(1));
+            test.addMembers(1, true);
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            members.add(test.cluster.addNode(1));
+
             CompletableFuture<Void> result = test.cluster.changeMembers(test.getSequencer(), members);
-            test.cluster.startNode(test.cluster.getNode(1));
             test.runForMillis(3000);
             assertThat(test.getStatus().members())
                     .extracting(GroupStatus.MemberStatus::voting)
                     .containsExactly(true, true, false);
             assertThat(result).isNotDone();
+
             test.simulation.startAllNodes();
             test.simulation.awaitCondition("the change is in force", result::isDone);
             test.simulation.awaitCommits();
@@ -66,20 +66,44 @@ class SimulatedOperationsTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(issue = "intermediate_voters_stop_commits", message = "Progress")
-    void majorityOfBothTheOldAndTheNewMembersCommitsDuringAChange() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void secondNewcomerIsRefusedWhileTheFirstHasNoVote(boolean isFirstConfigured) {
         try (var test = new ScriptedCluster(3)) {
             List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
-            members.addAll(List.of(test.cluster.addNode(1), test.cluster.addNode(1)));
-            test.cluster.startNode(test.cluster.getNode(3));
-            test.cluster.changeMembers(test.getSequencer(), members);
-            test.runForMillis(3000);
-
-            test.getNodes(2, 3).forEach(SimulatedNode::kill);
+            members.add(test.cluster.addNode(1));
+            if (isFirstConfigured) {
+                test.cluster.changeMembers(test.getSequencer(), members);
+                test.runForMillis(1000);
+            }
+            List<Member> previousMembers = test.cluster.findConfiguredMembers();
+            members.add(test.cluster.addNode(1));
             test.cluster.startNode(test.cluster.getNode(4));
 
-            assertThatCode(test.simulation::awaitCommits).doesNotThrowAnyException();
+            assertThat(test.changeMembers(members, false).exceptionNow())
+                    .hasMessageContainingAll("one at a time", "[node3, node4]");
+
+            assertThat(test.cluster.findConfiguredMembers()).isEqualTo(previousMembers);
+            test.getNodes(2, 4).forEach(SimulatedNode::kill);
+            test.verifyRecovery();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacementPassesThroughNoOtherVoterSet(boolean isSequencer) {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode replaced =
+                    isSequencer ? test.getSequencer() : test.getFollowers().getFirst();
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            members.removeIf(member -> member.id() == replaced.getId());
+            members.add(test.cluster.addNode(1));
+            test.simulation.startAllNodes();
+
+            assertThat(test.changeMembers(members, false)).isCompleted();
+
+            assertThat(test.cluster.getContext().invariants().ledger().getVoterSets())
+                    .allMatch(set -> set.voters().size() == 3);
         }
     }
 
@@ -88,7 +112,7 @@ class SimulatedOperationsTest {
         try (var test = new ScriptedCluster(3)) {
             test.simulation.verifyHistory();
             Runnable endIsolation = dropPacketsOfNodeZero(test);
-            addTwoMembers(test);
+            test.addMembers(2, true);
             test.runForMillis(3000);
 
             // Nodes 0 and 1 are a quorum of the only configuration that node 0 knows, while the others commit.
@@ -110,7 +134,7 @@ class SimulatedOperationsTest {
     void memberFormsAQuorumWithMembersThatWereAddedInItsAbsence() {
         try (var test = new ScriptedCluster(3)) {
             Runnable endIsolation = dropPacketsOfNodeZero(test);
-            addTwoMembers(test);
+            test.addMembers(2, true);
             test.runForMillis(3000);
             test.getNodes(1, 2).forEach(SimulatedNode::losePower);
             endIsolation.run();
@@ -123,7 +147,7 @@ class SimulatedOperationsTest {
         try (var test = new ScriptedCluster(1)) {
             SimulatedNode founder = test.cluster.getNode(0);
             NodeStorage backup = founder.getStorage().copyFiles(test.scheduler.getRandom());
-            addTwoMembers(test);
+            test.addMembers(2, true);
             test.runForMillis(3000);
             Runnable endIsolation = test.network.isolateNode(founder);
             founder.replaceStorage(backup);
@@ -140,13 +164,6 @@ class SimulatedOperationsTest {
         SimulatedNetwork network = test.cluster.getContext().network();
         return network.impairLinks(
                 (senderId, receiverId) -> senderId == 0 || receiverId == 0, link -> link.dropPackets(100));
-    }
-
-    private static void addTwoMembers(ScriptedCluster test) {
-        List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
-        members.addAll(List.of(test.cluster.addNode(1), test.cluster.addNode(1)));
-        test.getSequencer().getProcess().getGroup().reconfigure(members);
-        test.simulation.startAllNodes();
     }
 
     @Test

@@ -2,10 +2,8 @@ package io.blipdb.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -191,7 +189,7 @@ class SimulatedRecoveryTest {
     }
 
     /** Grows one member to three, and gives the stopped founder its first file and disk but no witness. */
-    static SimulatedNode rollBackFounderOfGrownCluster(ScriptedCluster test, boolean isFileCopy) {
+    private static SimulatedNode rollBackFounderOfGrownCluster(ScriptedCluster test, boolean isFileCopy) {
         SimulatedNode founder = test.cluster.getNode(0);
         NodeStorage storage = founder.getStorage();
         NodeStorage snapshot = isFileCopy ? storage.copyFiles(test.scheduler.getRandom()) : storage.snapshotVolume();
@@ -214,15 +212,10 @@ class SimulatedRecoveryTest {
         test.runForMillis(5000);
     }
 
+    /** Lifts the growth limit, which would otherwise prevent the states of these tests. */
     private static void addTwoMembers(ScriptedCluster test) {
         test.simulation.awaitCommits();
-        List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
-        List<Member> added = List.of(test.cluster.addNode(1), test.cluster.addNode(1));
-        members.addAll(added);
-        added.forEach(member -> test.cluster.startNode(test.cluster.getNode(member.id())));
-        var result = test.cluster.changeMembers(test.getSequencer(), members);
-        test.simulation.awaitCondition("the change is in force", result::isDone);
-        assertThat(result).isCompleted();
+        test.addMembers(2, true);
         test.simulation.awaitCommits();
     }
 

@@ -107,7 +107,11 @@ class SimulatedRemovalTest {
         test.simulation.startAllNodes();
         test.runForMillis(500);
         ProcessFaults.stallDevice(test.cluster.getNode(added.id()).getLogDevice());
-        test.cluster.changeMembers(test.cluster.getNode(0), members);
+        if (members.size() == 1) {
+            test.cluster.changeMembersWithoutLimit(test.cluster.getNode(0), members);
+        } else {
+            test.cluster.changeMembers(test.cluster.getNode(0), members);
+        }
         test.runForMillis(3000);
         assertThat(test.cluster.findConfiguredMembers()).isEqualTo(members);
     }

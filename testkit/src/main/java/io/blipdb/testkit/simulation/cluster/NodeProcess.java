@@ -60,7 +60,7 @@ public final class NodeProcess {
                 coreThread,
                 scheduler.getRandom(),
                 node::recordGroupEvent);
-        transport.startReceiving(group, coreThread);
+        transport.startReceiving(context.variant().decorateListener(group), coreThread);
         Store durableStore = node.getStorage().store();
         store = context.profile().buffered() ? new DrainedStore(durableStore) : durableStore;
         replica = createReplica(context.variant().decorateGroup(new ObservedGroup(group, node, context, coreThread)));

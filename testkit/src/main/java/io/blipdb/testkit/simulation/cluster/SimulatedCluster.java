@@ -101,15 +101,25 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Asks {@code node} for a change of members, and tells the invariants when it reports the change as done. */
     @CanIgnoreReturnValue
     public CompletableFuture<Void> changeMembers(SimulatedNode node, List<Member> members) {
+        return observeChange(
+                members,
+                context.variant().decorateGroup(node.getProcess().getGroup()).reconfigure(members));
+    }
+
+    /** Like {@link #changeMembers}, with the operator's statement that no earlier snapshot of a volume exists. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<Void> changeMembersWithoutLimit(SimulatedNode node, List<Member> members) {
+        context.trace().recordEvent("operator excludes earlier snapshots");
+        return observeChange(members, node.getProcess().getGroup().reconfigure(members, true));
+    }
+
+    private CompletableFuture<Void> observeChange(List<Member> members, CompletableFuture<Void> result) {
         ReportedMembers invariant = context.invariants().reportedMembers();
         int requestId = invariant.recordRequest();
-        return context.variant()
-                .decorateGroup(node.getProcess().getGroup())
-                .reconfigure(members)
-                .thenRun(() -> {
-                    context.trace().recordEvent("reconfiguration in force", members);
-                    invariant.recordCompletion(requestId, members);
-                });
+        return result.thenRun(() -> {
+            context.trace().recordEvent("reconfiguration in force", members);
+            invariant.recordCompletion(requestId, members);
+        });
     }
 
     public List<SimulatedNode> findConfiguredNodes() {

@@ -4,6 +4,7 @@ import io.blipdb.group.Group;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.state.Witness;
+import io.blipdb.group.transport.TransportListener;
 import io.blipdb.replication.Transaction;
 
 /** Lets a test break the system on purpose, to show that the invariants notice. */
@@ -16,6 +17,10 @@ public interface Variant {
 
     default Witness decorateWitness(SimulatedNode node, Witness witness) {
         return witness;
+    }
+
+    default TransportListener decorateListener(TransportListener listener) {
+        return listener;
     }
 
     default StartMode decorateStartMode(StartMode startMode) {

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -48,8 +49,8 @@ final class DiskFaults {
                         node -> damageStorage(node, old -> new NodeStorage(old.disk(), new MemoryStore()))),
                 new Fault("corruption", node -> damageStorage(node, this::corruptLog)),
                 new Fault("restored copy", this::restoreCopyLater),
-                new Fault("rolled-back volume", node -> rollBackLater(List.of(node), List.of(node))),
-                new Fault("rolled-back volume in an outage", node -> rollBackLater(List.of(node), cluster.getNodes())),
+                new Fault("rolled-back volume", node -> rollBackLater(List.of(node), () -> List.of(node))),
+                new Fault("rolled-back volume in an outage", node -> rollBackLater(List.of(node), cluster::getNodes)),
                 new Fault("rolled-back minority in an outage", _ -> rollBackMinorityLater()),
                 new Fault("rolled-back volume with a stale witness", this::moveVolumeAndReturnLater),
                 new Fault("empty disks in an outage", _ -> emptyDisksInOutage()),
@@ -73,8 +74,9 @@ final class DiskFaults {
 
     private Runnable restoreCopyLater(SimulatedNode node) {
         NodeStorage backup = node.getStorage().copyFiles(random);
+        int waiverCount = budget.getWaiverCount();
         return () -> {
-            if (budget.toleratesOldCopyOf(node.getId())) {
+            if (budget.toleratesOldCopyOf(node.getId(), waiverCount)) {
                 damageStorage(node, _ -> backup).run();
             }
         };
@@ -85,28 +87,35 @@ final class DiskFaults {
         List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(nodes, random);
         nodes.subList(0, (nodes.size() - 1) / 2).forEach(SimulatedNode::kill);
-        Runnable rollback = rollBackLater(nodes.reversed(), nodes);
+        Runnable rollback = rollBackLater(nodes.reversed(), cluster::getNodes);
         return () -> {
             rollback.run();
             nodes.subList(0, (nodes.size() - 1) / 2).forEach(cluster::startNode);
         };
     }
 
+    /** Snapshots all volumes. The result rolls back the removed members and the oldest others, in an outage. */
+    Runnable rollBackOldestMembersLater() {
+        return rollBackLater(cluster.getNodes(), cluster::getNodes);
+    }
+
     /**
      * Rolls back as many of {@code candidates} as are tolerated. Mostly their witnesses are lost, and in an outage no
      * peer remembers either.
      */
-    private Runnable rollBackLater(List<SimulatedNode> candidates, List<SimulatedNode> stoppedNodes) {
+    private Runnable rollBackLater(List<SimulatedNode> candidates, Supplier<List<SimulatedNode>> outageSupplier) {
         Map<SimulatedNode, NodeStorage> snapshots =
                 Maps.toMap(candidates, node -> node.getStorage().snapshotVolume());
+        int waiverCount = budget.getWaiverCount();
         return () -> {
-            if (candidates.stream().noneMatch(node -> budget.toleratesOldCopyOf(node.getId()))) {
+            if (candidates.stream().noneMatch(node -> budget.toleratesOldCopyOf(node.getId(), waiverCount))) {
                 return;
             }
+            List<SimulatedNode> stoppedNodes = outageSupplier.get();
             Set<SimulatedNode> holders = findHolders(stoppedNodes);
             stoppedNodes.forEach(SimulatedNode::kill);
             snapshots.forEach((node, snapshot) -> {
-                if (budget.toleratesOldCopyOf(node.getId())) {
+                if (budget.toleratesOldCopyOf(node.getId(), waiverCount)) {
                     holders.remove(node);
                     rollBackVolume(node, snapshot);
                 }
@@ -127,7 +136,7 @@ final class DiskFaults {
         node.losePower();
         cluster.startNode(node);
         return () -> {
-            if (budget.toleratesOldCopyOf(node.getId())) {
+            if (budget.toleratesInEveryConfiguration(node.getId())) {
                 Set<SimulatedNode> holders = findHolders(cluster.getNodes());
                 holders.remove(node);
                 cluster.getNodes().forEach(SimulatedNode::kill);

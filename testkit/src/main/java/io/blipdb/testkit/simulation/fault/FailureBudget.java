@@ -10,6 +10,7 @@ import io.blipdb.testkit.simulation.invariant.DiskLedger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +19,12 @@ import java.util.stream.Stream;
 public final class FailureBudget {
     private final SimulatedCluster cluster;
     private final List<VoterSet> requestedSets = new ArrayList<>();
+
+    /** The members that may get their votes regardless of the growth limit. */
+    private final Set<Integer> unlimitedNewcomerIds = new TreeSet<>();
+
+    /** The operator has confirmed this many times that no earlier snapshots exist. */
+    private int waiverCount;
 
     FailureBudget(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -29,8 +36,28 @@ public final class FailureBudget {
         return listPossibleSets().stream().allMatch(set -> DiskLedger.isQuorum(set, selectSurvivors(nodeIds)));
     }
 
+    int getWaiverCount() {
+        return waiverCount;
+    }
+
+    void recordWaiver(List<Member> members) {
+        waiverCount++;
+        members.stream()
+                .map(Member::id)
+                .filter(id -> isAwaitingVote(cluster.getNode(id)))
+                .forEach(unlimitedNewcomerIds::add);
+    }
+
+    /**
+     * Returns whether the node may return to a copy that was made at {@code copyWaiverCount}. The growth limit must protect
+     * every copy whose existence the operator has not denied.
+     */
+    boolean toleratesOldCopyOf(int nodeId, int copyWaiverCount) {
+        return copyWaiverCount == waiverCount ? toleratesLossOf(Set.of(nodeId)) : toleratesInEveryConfiguration(nodeId);
+    }
+
     /** Like {@link #toleratesLossOf}, also for past configurations, to which an old copy of a disk can return. */
-    boolean toleratesOldCopyOf(int nodeId) {
+    boolean toleratesInEveryConfiguration(int nodeId) {
         return toleratesLossOf(Set.of(nodeId))
                 && getLedger().getVoterSets().stream()
                         .allMatch(set -> DiskLedger.isQuorum(set, selectSurvivors(Set.of(nodeId))));
@@ -38,19 +65,37 @@ public final class FailureBudget {
 
     /**
      * Returns whether the intact disks outside {@code nodeIds} must resume without an operator: whichever minority of
-     * the rebooted ones was rolled back, the others hold every commit.
+     * the rebooted ones was rolled back, the others hold every commit. All members together always do.
      */
     public boolean canProveCommitsWithout(Set<Integer> nodeIds) {
+        if (nodeIds.isEmpty()
+                && cluster.getNodes().stream().allMatch(SimulatedNode::isRunning)
+                && toleratesLossOf(nodeIds)) {
+            return true;
+        }
         Predicate<Voter> isLost = selectSurvivors(nodeIds).negate();
+        if (mayHideUnlimitedVote(nodeIds, isLost)) {
+            return false;
+        }
         return listPossibleSets().stream()
                 .allMatch(set -> listPossibleRollbacks(set)
                         .noneMatch(rolledBack -> DiskLedger.isQuorum(set, isLost.or(rolledBack::contains))));
     }
 
+    /** A snapshot from after the operator's confirmation may still predate the vote of the stopped newcomer. */
+    private boolean mayHideUnlimitedVote(Set<Integer> stoppedIds, Predicate<Voter> isLost) {
+        return Sets.intersection(stoppedIds, unlimitedNewcomerIds).stream()
+                        .map(cluster::getNode)
+                        .anyMatch(this::isAwaitingVote)
+                && listPossibleSets().stream().anyMatch(set -> DiskLedger.isQuorum(set, isLost.or(this::wasRebooted)));
+    }
+
+    private boolean wasRebooted(Voter voter) {
+        return cluster.getNode(voter.memberId()).wasRebooted();
+    }
+
     private Stream<Set<Voter>> listPossibleRollbacks(VoterSet set) {
-        Set<Voter> rebooted = set.voters().stream()
-                .filter(voter -> cluster.getNode(voter.memberId()).wasRebooted())
-                .collect(Collectors.toSet());
+        Set<Voter> rebooted = set.voters().stream().filter(this::wasRebooted).collect(Collectors.toSet());
         return Sets.powerSet(rebooted).stream()
                 .filter(subset -> subset.size() == 1
                         || (!subset.isEmpty()

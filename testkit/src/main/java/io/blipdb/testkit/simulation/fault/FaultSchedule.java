@@ -40,16 +40,15 @@ public final class FaultSchedule {
         ProcessFaults process = new ProcessFaults(cluster);
         faults.addAll(network.listFaults());
         faults.addAll(process.listFaults());
-        List<Fault> diskFaults = new DiskFaults(cluster, budget).listFaults();
-        faults.addAll(diskFaults);
-        // A change of members alters which disks may be lost, so a loss follows it at once.
+        DiskFaults diskFaults = new DiskFaults(cluster, budget);
+        faults.addAll(diskFaults.listFaults());
         reconfigurations = new Reconfigurations(
                 cluster,
                 budget,
-                () -> scheduleWhileActive(
+                diskFaults,
+                fault -> scheduleWhileActive(
                         scheduler.drawNanos(20, 500),
-                        () -> injectFault(
-                                scheduler.drawElement(diskFaults), scheduler.drawElement(cluster.getNodes()))));
+                        () -> injectFault(fault, scheduler.drawElement(cluster.getNodes()))));
         faults.addAll(reconfigurations.listFaults());
         Collections.shuffle(faults, scheduler.getRandom());
         faults.subList(scheduler.drawElement(List.of(3, 6, 12, faults.size())), faults.size())
