@@ -13,3 +13,7 @@
 **Tests.** `QueryComparisonTest.castToTextKeepsTheScaleOfTheSelectedBranch` and `GeneratedTextTest.onlyAnEarlierColumnKeepsAChangedConversion`. For the open cases, `checkConvertsLikeAQuery` and `castOfAnIndirectConditionalKeepsTheScaleOfItsBranch` in `SqlKnownIssuesTest`.
 
 Cost: a query does not read an earlier functional index with such a cast, until it is created again.
+
+## Closed
+
+No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.

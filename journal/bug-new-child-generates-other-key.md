@@ -10,3 +10,7 @@ That table's inserts get 1452. A `BIT` column does the same.
 **Open.** No fix was tried. Those rules stay, since without them every new column of this kind stores another value than in MySQL.
 
 **Test.** `UpgradeKnownIssuesTest.newChildGeneratesTheKeyOfItsEarlierParent`.
+
+## Closed
+
+No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.

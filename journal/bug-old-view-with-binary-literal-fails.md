@@ -10,3 +10,5 @@ rejected, because MySQL refuses such a literal.
 **Test:** `ReleasedDataTest.viewWithABinaryLiteralKeepsItsResult`.
 
 **Cost:** a newer view that such a view reads is bound by the old rule too.
+
+**Since 0.4.0** no view has old rules. Such a view gets 3854 until it is replaced; see the [table migration](table-migration.md).

@@ -11,3 +11,7 @@ so a unique key admits the same number again, and a child with the same expressi
 An update of another column now [keeps the text](bug-stored-upper-value-is-outdated.md), and so the row's children.
 
 **Test.** `UpgradeKnownIssuesTest.storedTextOfAnEarlierDefinitionKeepsTheScaleOfItsDouble`.
+
+## Closed
+
+No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.

@@ -14,3 +14,7 @@ Then `WHERE digest = UNHEX(MD5(UPPER(?)))` would miss new rows too. Neither was 
 **Test.** `parentWithAStoredKeyIsUpdatedAfterTheMigration` in `UpgradeKnownIssuesTest` and, as an expected failure, `uniqueStoredColumnRefusesADuplicateAfterTheMigration`.
 
 **Cost.** An update of another column no longer replaces an outdated value.
+
+## Closed
+
+No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.

@@ -27,3 +27,7 @@ rules, so a check there would refuse the join of a child with its own parent, wh
 
 An application that relied on the old equality gets 1062 or 1235 until the table is migrated, and another row afterwards. Meanwhile a write evaluates
 such a condition once more for each matched row. Speed was not measured.
+
+## Closed
+
+No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.

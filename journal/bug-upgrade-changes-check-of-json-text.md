@@ -10,3 +10,7 @@ that row gets 3819, and so does a table copy.
 **Open.** No fix was tried. Like a generated column, a check needs to record its rules.
 
 **Test.** `UpgradeKnownIssuesTest.checkOfAnEarlierDefinitionComparesJsonTextExactly`, an expected failure.
+
+## Closed
+
+No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.

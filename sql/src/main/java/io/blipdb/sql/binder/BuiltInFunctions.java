@@ -1,6 +1,5 @@
 package io.blipdb.sql.binder;
 
-import com.google.common.base.Ascii;
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -28,21 +27,14 @@ import io.blipdb.sql.function.temporal.DateFormatting;
 import io.blipdb.sql.function.temporal.FormattedDateParser;
 import io.blipdb.sql.function.temporal.TemporalFields;
 import io.blipdb.sql.function.temporal.TimeFunctions;
-import java.util.Set;
 
 /** The registry of all scalar functions. */
 public final class BuiltInFunctions {
     static final FunctionRegistry REGISTRY = createRegistry();
-    private static final Set<String> TEMPORAL_NAMES = createTemporalRegistry().getNames();
 
     private BuiltInFunctions() {}
 
-    /** Returns whether the function {@code name} takes or returns dates or times. */
-    public static boolean isTemporalFunction(String name) {
-        return TEMPORAL_NAMES.contains(Ascii.toLowerCase(name));
-    }
-
-    private static FunctionRegistry createTemporalRegistry() {
+    private static FunctionRegistry createRegistry() {
         FunctionRegistry registry = new FunctionRegistry();
         ClockFunctions.registerAll(registry);
         TemporalFields.registerAll(registry);
@@ -50,11 +42,6 @@ public final class BuiltInFunctions {
         FormattedDateParser.registerAll(registry);
         CalendarFunctions.registerAll(registry);
         TimeFunctions.registerAll(registry);
-        return registry;
-    }
-
-    private static FunctionRegistry createRegistry() {
-        FunctionRegistry registry = createTemporalRegistry();
         ControlFlowFunctions.registerAll(registry);
         SessionFunctions.registerAll(registry);
         MathFunctions.registerAll(registry);

@@ -1,7 +1,6 @@
 package io.blipdb.sql.catalog;
 
 import io.blipdb.replication.ColumnMask;
-import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
@@ -77,15 +76,6 @@ public record Column(
                 || source.kind() == ValueSource.Kind.GENERATED_STORED;
     }
 
-    /**
-     * Returns whether release 0.2.0 may have stored values of this generated column. New values must agree with those,
-     * so BIT and ZEROFILL values are assigned as displayed, a repeated local time is its first occurrence, and
-     * JSON text keeps its binary collation.
-     */
-    public boolean usesVersion3Rules() {
-        return isGenerated() && !Boolean.TRUE.equals(source.hasCurrentRules());
-    }
-
     /** Returns the literal default as a stored value, or null if the source is of another kind. */
     public @Nullable Object decodeConstantDefault() {
         return StoredValues.decodeValue(type, source.encodedConstant());
@@ -103,10 +93,6 @@ public record Column(
     public Column withType(SqlType newType, boolean isNullable) {
         return new Column(
                 name, slot, newType, isNullable, source, onUpdateExpression, visibility, comment, encodedMissingValue);
-    }
-
-    public Column atCollationVersion(CollationVersion version) {
-        return withType(type.atCollationVersion(version), nullable);
     }
 
     public Column withSource(ValueSource newSource) {

@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked
  *     against
  * @param keepsZeroIds whether that session had NO_AUTO_VALUE_ON_ZERO; null in the records of earlier releases
- * @param migrationId identifies the changes of one collation migration, which end together; null for ALTER TABLE
+ * @param migrationId null for ALTER TABLE. Releases up to 0.3.0 gave it to several migrations, which end together.
  * @param loggedStatement what the binary log gets when the change is published; null while that is off
  * @param clusterId the cluster in which a client asked for the change; null for a migration, and in the records of
  *     earlier releases
  * @param connectionId the connection of that client, whose named locks last until the change ends; null likewise
  * @param recomputesStoredColumns whether the copy computes unchanged stored columns again; null likewise
+ * @param generatedValues null if they are kept unchecked
  */
 public record SchemaChange(
         int id,
@@ -31,7 +32,21 @@ public record SchemaChange(
         @Nullable LoggedStatement loggedStatement,
         @Nullable Long clusterId,
         @Nullable Long connectionId,
-        @Nullable Boolean recomputesStoredColumns) {
+        @Nullable Boolean recomputesStoredColumns,
+        @Nullable GeneratedValues generatedValues) {
+    /** What happens to the stored generated values whose expressions and operands stay as they are. */
+    public enum GeneratedValues {
+        /** Those that depend on the session must equal their expression in the change's time zone. */
+        COMPARE,
+        /** Those that an earlier release may have computed differently are computed again. */
+        REPAIR
+    }
+
+    /** Returns whether this is the step of a migration that takes the table to the current rules. */
+    public boolean verifiesRules() {
+        return isMigration() && target.rulesVersion() == RulesVersion.CURRENT;
+    }
+
     public boolean isMigration() {
         return migrationId != null;
     }

@@ -3,7 +3,6 @@ package io.blipdb.sql.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.CollationVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param nextSlot the slot of the next column to be added
  * @param autoIncrementId identifies the AUTO_INCREMENT counter; a new id invalidates the blocks that nodes have
  *     reserved
- * @param collationVersion the version of the collations of {@code columns}; absent in the records of release 0.1.0
- * @param hasCurrentCaseMapping true if no virtual column holds a result of release 0.1.0's UPPER or LOWER, which the
- *     migration of release 0.2.0 could keep; absent in the records of both
- * @param declaredStorage absent in the records of both too, which tell only of RANGE and LIST partitions
+ * @param collationVersion absent in the records of release 0.1.0
+ * @param rulesVersion derived for the records of releases up to 0.3.0
+ * @param declaredStorage absent in the records of releases up to 0.2.0, which tell only of RANGE and LIST partitions
  */
 public record TableDefinition(
         QualifiedName name,
@@ -33,15 +31,13 @@ public record TableDefinition(
         @Nullable SchemaChange pendingChange,
         CollationVersion collationVersion,
         @Nullable MigrationFailure migrationFailure,
-        @Nullable Boolean hasCurrentCaseMapping,
+        RulesVersion rulesVersion,
         DeclaredStorage declaredStorage) {
 
     public TableDefinition {
-        CollationVersion version = requireNonNullElse(collationVersion, CollationVersion.VERSION_1);
-        collationVersion = version;
-        columns = columns.stream()
-                .map(column -> column.atCollationVersion(version))
-                .toList();
+        collationVersion = requireNonNullElse(collationVersion, CollationVersion.VERSION_1);
+        rulesVersion = requireNonNullElse(rulesVersion, deriveRulesVersion(collationVersion, columns));
+        columns = List.copyOf(columns);
         indexes = List.copyOf(indexes);
         foreignKeys = List.copyOf(foreignKeys);
         checks = List.copyOf(checks);
@@ -51,20 +47,20 @@ public record TableDefinition(
     }
 
     public TableDefinition withPendingChange(@Nullable SchemaChange change) {
-        return withState(indexes, change, collationVersion, migrationFailure, hasCurrentCaseMapping);
+        return withState(indexes, change, collationVersion, migrationFailure, rulesVersion);
     }
 
     public TableDefinition withMigrationFailure(@Nullable MigrationFailure failure) {
-        return withState(indexes, pendingChange, collationVersion, failure, hasCurrentCaseMapping);
+        return withState(indexes, pendingChange, collationVersion, failure, rulesVersion);
     }
 
-    /** {@code newIndexes} must have empty keyspaces wherever {@code version} changes the keys. */
-    public TableDefinition withCollationVersion(CollationVersion version, List<Index> newIndexes) {
-        return withState(newIndexes, pendingChange, version, null, hasCurrentCaseMapping);
+    /** {@code newIndexes} must have empty keyspaces wherever the current collations change the keys. */
+    public TableDefinition withCurrentKeys(List<Index> newIndexes) {
+        return withState(newIndexes, pendingChange, CollationVersion.VERSION_2, null, rulesVersion);
     }
 
-    public TableDefinition withCurrentCaseMapping(boolean isCurrent) {
-        return withState(indexes, pendingChange, collationVersion, migrationFailure, isCurrent);
+    public TableDefinition withRulesVersion(RulesVersion version) {
+        return withState(indexes, pendingChange, collationVersion, migrationFailure, version);
     }
 
     public TableDefinition withColumns(List<Column> newColumns) {
@@ -82,7 +78,7 @@ public record TableDefinition(
                 pendingChange,
                 collationVersion,
                 migrationFailure,
-                hasCurrentCaseMapping,
+                rulesVersion,
                 declaredStorage);
     }
 
@@ -91,7 +87,7 @@ public record TableDefinition(
             @Nullable SchemaChange change,
             CollationVersion version,
             @Nullable MigrationFailure failure,
-            @Nullable Boolean isCaseMappingCurrent) {
+            RulesVersion newRulesVersion) {
         return new TableDefinition(
                 name,
                 columns,
@@ -106,7 +102,18 @@ public record TableDefinition(
                 change,
                 version,
                 failure,
-                isCaseMappingCurrent,
+                newRulesVersion,
                 declaredStorage);
+    }
+
+    private static RulesVersion deriveRulesVersion(CollationVersion collationVersion, List<Column> columns) {
+        if (collationVersion == CollationVersion.VERSION_1) {
+            return RulesVersion.RELEASE_0_1;
+        }
+        return columns.stream()
+                        .filter(Column::isGenerated)
+                        .allMatch(column -> Boolean.TRUE.equals(column.source().hasCurrentRules()))
+                ? RulesVersion.RELEASE_0_3
+                : RulesVersion.RELEASE_0_2;
     }
 }

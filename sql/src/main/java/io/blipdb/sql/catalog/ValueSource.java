@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expression SQL text, for EXPRESSION and the generated kinds
  * @param encodedConstant for CONSTANT; see {@link Column#decodeConstantDefault()}
- * @param hasCurrentRules true if the values of a generated column were first computed at cluster version 4; see {@link
- *     Column#usesVersion3Rules()}
+ * @param hasCurrentRules true if release 0.3.0 has computed all values of a generated column. Only that release writes
+ *     it, and {@link TableDefinition#rulesVersion()} supersedes it.
  */
 public record ValueSource(
         Kind kind,
@@ -58,9 +58,5 @@ public record ValueSource(
 
     public static ValueSource ofExpression(Kind kind, String expression) {
         return new ValueSource(kind, expression, null);
-    }
-
-    public ValueSource withCurrentRules(boolean isCurrent) {
-        return new ValueSource(kind, expression, encodedConstant, isCurrent ? true : null);
     }
 }

@@ -1,8 +1,8 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -17,7 +17,9 @@ import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.ConditionalActions;
 import io.blipdb.sql.ddl.table.InPlaceChanges;
+import io.blipdb.sql.ddl.table.MySqlCopies;
 import io.blipdb.sql.ddl.table.TableAlteration;
+import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
@@ -123,7 +125,13 @@ final class AlterTableStatement {
     private static SchemaChange createChange(
             SchemaStatement.AlterTable statement, Table table, CatalogEditor editor, DefinitionContext context) {
         StatementContext session = context.session();
-        Table target = editor.buildTable(TableAlteration.applyActions(table, statement.actions(), session), table);
+        TableDraft draft = TableAlteration.applyActions(table, statement.actions(), session);
+        boolean repairsValues =
+                statement.actions().contains(new AlterAction.Force()) && OutdatedValues.needsRepair(table);
+        if (repairsValues) {
+            draft.forceCopy();
+        }
+        Table target = editor.buildTable(draft, table);
         TableAlteration.rejectImplicitZeroDates(table, target, () -> editor.hasRows(table), session);
         if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
             requireDefaultSettings(target, session);
@@ -149,6 +157,13 @@ final class AlterTableStatement {
         List<String> validatedKeys = context.hasForeignKeyChecks()
                 ? addedKeys.stream().map(ForeignKey::name).toList()
                 : List.of();
+        boolean recomputesStoredColumns = recomputesStoredColumns(table, target, editor, context);
+        boolean comparesValues = !recomputesStoredColumns
+                && !SessionDependencies.listStoredColumns(target).isEmpty()
+                && MySqlCopies.copiesTable(table, target, statement.actions(), !validatedKeys.isEmpty());
+        if (comparesValues && editor.hasRows(table)) {
+            requireDefaultSettings(target, session);
+        }
         return new SchemaChange(
                 editor.allocateId(),
                 target.getDefinition(),
@@ -161,7 +176,10 @@ final class AlterTableStatement {
                 editor.findLoggedStatement(),
                 context.transactions().manager().getClusterId(),
                 session.getSession().getConnectionId(),
-                recomputesStoredColumns(table, target, editor, context));
+                recomputesStoredColumns,
+                repairsValues
+                        ? SchemaChange.GeneratedValues.REPAIR
+                        : comparesValues ? SchemaChange.GeneratedValues.COMPARE : null);
     }
 
     /**
@@ -172,8 +190,7 @@ final class AlterTableStatement {
             Table table, Table target, CatalogEditor editor, DefinitionContext context) {
         List<Column> generatedColumns =
                 target.getColumns().stream().filter(Column::isGenerated).toList();
-        return context.transactions().manager().getClusterVersion() >= VersionRange.VERSION_4
-                && !context.session().isFromSource()
+        return !context.session().isFromSource()
                 && !(editor.hasBinaryLog() && DefinitionContext.logsForMariaDb(editor))
                 && TableAlteration.convertsValues(
                         table.getColumns(), InPlaceChanges.excludeColumns(table.getColumns(), target.getColumns()))

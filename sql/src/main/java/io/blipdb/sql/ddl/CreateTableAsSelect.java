@@ -21,7 +21,6 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
-import io.blipdb.sql.type.CollationVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -129,14 +128,10 @@ final class CreateTableAsSelect {
         return Optional.ofNullable(catalog.findTable(name)).map(Table::getDefinition);
     }
 
-    /** Starts over if the name has been taken, or the collation version that the foreign keys need has changed. */
+    /** Starts over if the name has been taken. */
     private Table publishTable(Table table, CatalogEditor editor, DefinitionContext context) {
-        Table atVersion2 =
-                new Table(table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, table.getIndexes()));
         Table published = TableStatements.addTable(
-                        editor, table.getQualifiedName(), statement.ifExists(), context, _ -> atVersion2)
-                .filter(added -> added.getDefinition().collationVersion()
-                        == table.getDefinition().collationVersion())
+                        editor, table.getQualifiedName(), statement.ifExists(), context, _ -> table)
                 .orElseThrow(PendingChangeException::new);
         TableStatements.logDefinition(editor, published, statement.ifExists(), context);
         LoggedStatement logged = editor.findLoggedStatement();

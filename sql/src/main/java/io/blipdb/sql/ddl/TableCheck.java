@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl;
 
 import io.blipdb.replication.Cursor;
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
@@ -19,6 +20,10 @@ record TableCheck(Table table, StatementContext context) {
         List<String> problems = new ArrayList<>();
         long rowCount = countEntries(table.getPrimaryIndex(), _ -> true);
         for (IndexLayout index : table.getLayout().getSecondaryLayouts()) {
+            if (OutdatedValues.hasOutdatedKeys(table, index.getIndex())) {
+                // Nothing reads these entries, and the migration replaces them.
+                continue;
+            }
             long entryCount = countEntries(index.getIndex(), _ -> true);
             long indexedCount = countEntries(table.getPrimaryIndex(), row -> hasEntry(index, row));
             if (entryCount != rowCount || indexedCount != rowCount) {

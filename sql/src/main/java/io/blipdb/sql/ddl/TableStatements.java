@@ -1,7 +1,6 @@
 package io.blipdb.sql.ddl;
 
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
@@ -160,7 +159,7 @@ final class TableStatements {
                     throw new SqlException(ErrorCode.TRUNCATE_ILLEGAL_FK, key.formatForError());
                 }
             }
-            editor.putTable(editor.buildTable(TableDraft.ofTruncated(table), null));
+            editor.putTable(editor.buildTable(TableDraft.of(table), null));
         });
     }
 
@@ -237,10 +236,7 @@ final class TableStatements {
             return Optional.empty();
         }
         editor.checkAvailableName(name);
-        Table table = CollationVersions.assignVersion(
-                buildTable.apply(editor),
-                editor.getOriginalCatalog(),
-                context.transactions().manager().hasReachedVersion3());
+        Table table = buildTable.apply(editor);
         context.checkNewForeignKeys(editor, name, table.getForeignKeys());
         context.checkLoggedGenerations(editor, null, table);
         new TableEdits(editor).createTable(table);

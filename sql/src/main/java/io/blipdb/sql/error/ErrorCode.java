@@ -236,6 +236,11 @@ public enum ErrorCode {
             "Primary key/partition key update is not allowed since the table is updated both as '%s' and '%s'."),
     FOREIGN_DUPLICATE_KEY_WITH_CHILD_INFO(
             1761, "23000", "Foreign key constraint would lead to a duplicate entry in table '%s', key '%s'"),
+    TABLE_NEEDS_REBUILD(
+            1707,
+            "HY000",
+            "Column '%s' holds a value that differs from its expression; ALTER TABLE ... FORCE computes it again"),
+    INDEX_CORRUPT(1712, "HY000", "The stored values of virtual column '%s' differ from its expression"),
     MALFORMED_GTID_SET_SPECIFICATION(1772, "HY000", "Malformed GTID set specification '%s'."),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
     FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),

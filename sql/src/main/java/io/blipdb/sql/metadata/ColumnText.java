@@ -9,7 +9,6 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
@@ -63,7 +62,7 @@ final class ColumnText {
     }
 
     private static String formatCollation(SqlType type, Collation tableCollation) {
-        Collation collation = type.collation().atVersion(CollationVersion.VERSION_2);
+        Collation collation = type.collation().getNamedCollation();
         if (collation.belongsToType()) {
             return collation == Collation.BINARY_MEMBERS && tableCollation != Collation.BINARY
                     ? " CHARACTER SET binary"

@@ -5,7 +5,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
-import io.blipdb.sql.binder.table.CollationVersions;
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.catalog.MigrationFailure;
 import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.SchemaChange;
@@ -63,8 +63,8 @@ final class NodeRows {
                             progress.rowCount(),
                             source.estimateIndex(table.getPrimaryIndex()).keyCount(),
                             null);
-                } else if (CollationVersions.awaitsMigration(table)) {
-                    MigrationFailure failure = table.getDefinition().migrationFailure();
+                } else if (OutdatedValues.awaitsMigration(table)) {
+                    MigrationFailure failure = OutdatedValues.findFailure(table);
                     rows.addRow(
                             null,
                             table.getDatabaseName(),

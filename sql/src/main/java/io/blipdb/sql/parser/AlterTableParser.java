@@ -162,7 +162,9 @@ final class AlterTableParser {
             tokens.expect("KEYS");
         } else if (tokens.acceptAny("WITH", "WITHOUT")) {
             tokens.expect("VALIDATION");
-        } else if (!tokens.accept("FORCE") && !acceptMethodClause(tokens, actions)) {
+        } else if (tokens.accept("FORCE")) {
+            actions.add(new AlterAction.Force());
+        } else if (!acceptMethodClause(tokens, actions)) {
             actions.add(parseOptions());
         }
     }

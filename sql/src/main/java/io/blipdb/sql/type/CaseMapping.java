@@ -21,15 +21,11 @@ public final class CaseMapping {
     }
 
     public static int toUpperCase(int codePoint, Collation collation) {
-        return collation.isSuperseded()
-                ? Character.toUpperCase(codePoint)
-                : mapCharacter(codePoint, collation, select(collation).upperCase);
+        return mapCharacter(codePoint, collation, select(collation).upperCase);
     }
 
     public static int toLowerCase(int codePoint, Collation collation) {
-        return collation.isSuperseded()
-                ? Character.toLowerCase(codePoint)
-                : mapCharacter(codePoint, collation, select(collation).lowerCase);
+        return mapCharacter(codePoint, collation, select(collation).lowerCase);
     }
 
     private static CaseMapping select(Collation collation) {

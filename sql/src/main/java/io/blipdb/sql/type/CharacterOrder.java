@@ -3,17 +3,12 @@ package io.blipdb.sql.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.text.Normalizer2;
-import com.ibm.icu.util.VersionInfo;
 
 /** Orders that give each character one weight. A sort key is the UTF-8 encoding of the weights. */
 enum CharacterOrder implements StringOrder {
     CODE_POINT,
     LATIN1_BYTE,
     ASCII_GENERAL,
-    /** {@code general_ci} at {@link CollationVersion#VERSION_1}. */
-    ICU_GENERAL,
     SWEDISH,
     LATIN1_GENERAL,
     LATIN1_GENERAL_CASED;
@@ -21,7 +16,6 @@ enum CharacterOrder implements StringOrder {
     private static final int FIRST_LATIN1_LETTER = 0xC0;
     private static final String SWEDISH_LETTER_WEIGHTS =
             "AAAA\\[\\CEEEEIIIIDNOOOO]×ØUUUYYÞß" + "AAAA\\[\\CEEEEIIIIDNOOOO]÷ØUUUYYÞÿ";
-    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
     /**
      * The characters that follow {@code @} in latin1_general_cs. The others follow them in the order of their bytes.
@@ -65,7 +59,6 @@ enum CharacterOrder implements StringOrder {
         }
         return switch (this) {
             case CODE_POINT, ASCII_GENERAL -> codePoint;
-            case ICU_GENERAL -> getGeneralWeight(codePoint);
             case LATIN1_GENERAL, LATIN1_GENERAL_CASED ->
                 codePoint < 'A' ? codePoint : getLatin1GeneralWeight(codePoint);
             case LATIN1_BYTE, SWEDISH -> {
@@ -85,32 +78,5 @@ enum CharacterOrder implements StringOrder {
             return 'A' + index;
         }
         return 0xFF + LATIN1_BYTE.getWeight(codePoint);
-    }
-
-    /** The {@code general_ci} weight is the upper-case base letter as of Unicode 3.0, with a few exceptions. */
-    private static int getGeneralWeight(int codePoint) {
-        if (!Character.isBmpCodePoint(codePoint)) {
-            return REPLACEMENT_CHARACTER;
-        }
-        return switch (codePoint) {
-            case 'ß' -> 'S';
-            case 'ϲ' -> 'Σ';
-            case 'Й', 'й' -> 'Й';
-            default -> {
-                String decomposition = Normalizer2.getNFDInstance().getDecomposition(codePoint);
-                int base = decomposition != null
-                                && decomposition.length() > 1
-                                && codePoint < 0x2000
-                                && UCharacter.isLetter(codePoint)
-                        ? decomposition.charAt(0)
-                        : codePoint;
-                int upperCase = UCharacter.toUpperCase(base);
-                yield isInUnicode3(base) && isInUnicode3(upperCase) ? upperCase : base;
-            }
-        };
-    }
-
-    private static boolean isInUnicode3(int codePoint) {
-        return UCharacter.getAge(codePoint).compareTo(VersionInfo.UNICODE_3_0) <= 0;
     }
 }

@@ -1,24 +1,17 @@
 package io.blipdb.sql.type;
 
 import static com.google.common.collect.ImmutableList.toImmutableList;
-import static com.google.common.collect.ImmutableMap.toImmutableMap;
-import static java.util.function.Function.identity;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The supported collations, with MySQL's names and ids. A constant that ends in {@code _V1} is the
- * {@link CollationVersion#VERSION_1} of another, whose name it has. Only the columns of such a table introduce it.
- */
+/** The supported collations, with MySQL's names and ids. */
 @SuppressWarnings("ImmutableEnumChecker") // Every StringOrder is immutable.
 public enum Collation {
     LATIN1_SWEDISH_CI(8, CharacterSet.LATIN1, CharacterOrder.SWEDISH),
@@ -53,16 +46,7 @@ public enum Collation {
     INET4(Collation.FIRST_TYPE_ID + 2, CharacterSet.ASCII, BinaryFormat.INET4),
     INET6(Collation.FIRST_TYPE_ID + 3, CharacterSet.ASCII, BinaryFormat.INET6),
     /** Of {@code CHAR(... USING ucs2)}, utf16 and utf32. Such a value serves as text, but its bytes are refused. */
-    WIDE_GENERAL_CI(UTF8MB4_GENERAL_CI, WeightOrder.GENERAL),
-    UTF8MB3_GENERAL_CI_V1(UTF8MB3_GENERAL_CI, CharacterOrder.ICU_GENERAL),
-    UTF8MB4_GENERAL_CI_V1(UTF8MB4_GENERAL_CI, CharacterOrder.ICU_GENERAL),
-    UTF8MB3_UNICODE_CI_V1(UTF8MB3_UNICODE_CI, IcuOrder.VERSION_4_PRIMARY),
-    UTF8MB3_UNICODE_520_CI_V1(UTF8MB3_UNICODE_520_CI, IcuOrder.VERSION_5_PRIMARY),
-    UTF8MB4_UNICODE_CI_V1(UTF8MB4_UNICODE_CI, IcuOrder.VERSION_4_PRIMARY),
-    UTF8MB4_UNICODE_520_CI_V1(UTF8MB4_UNICODE_520_CI, IcuOrder.VERSION_5_PRIMARY),
-    UTF8MB4_0900_AI_CI_V1(UTF8MB4_0900_AI_CI, IcuOrder.PRIMARY),
-    UTF8MB4_0900_AS_CS_V1(UTF8MB4_0900_AS_CS, IcuOrder.TERTIARY),
-    UTF8MB4_0900_AS_CI_V1(UTF8MB4_0900_AS_CI, IcuOrder.SECONDARY);
+    WIDE_GENERAL_CI(UTF8MB4_GENERAL_CI, WeightOrder.GENERAL);
 
     public static final Collation DEFAULT = UTF8MB4_0900_AI_CI;
 
@@ -73,10 +57,6 @@ public enum Collation {
     public static final ImmutableList<Collation> SUPPORTED = Arrays.stream(values())
             .filter(collation -> collation.namedCollation == null && !collation.belongsToType())
             .collect(toImmutableList());
-
-    private static final ImmutableMap<Collation, Collation> PREDECESSORS = Arrays.stream(values())
-            .filter(Collation::isSuperseded)
-            .collect(toImmutableMap(collation -> collation.atVersion(CollationVersion.VERSION_2), identity()));
 
     private final int id;
     private final CharacterSet characterSet;
@@ -137,32 +117,14 @@ public enum Collation {
         return this == BINARY_MEMBERS ? BINARY.getName() : Ascii.toLowerCase(getStoredName());
     }
 
-    /** The catalog stores the version once for each table, not in the names of its collations. */
     @com.fasterxml.jackson.annotation.JsonValue
     String getStoredName() {
-        return atVersion(CollationVersion.VERSION_2).name();
-    }
-
-    /** Returns whether this is the version 1 of a collation that differs at version 2. */
-    public boolean isSuperseded() {
-        return namedCollation != null && this != WIDE_GENERAL_CI;
+        return getNamedCollation().name();
     }
 
     /** Returns the collation whose name and id this one has. */
     public Collation getNamedCollation() {
         return namedCollation == null ? this : namedCollation;
-    }
-
-    public Collation atVersion(CollationVersion version) {
-        Collation named = namedCollation == null ? this : namedCollation;
-        return version == CollationVersion.VERSION_1 ? PREDECESSORS.getOrDefault(named, named) : named;
-    }
-
-    /** Returns whether release 0.1.0 cannot read a catalog that names this collation. */
-    public boolean needsClusterVersion3() {
-        return belongsToType()
-                || Stream.of(WeightOrder.SWEDISH, WeightOrder.ESPERANTO, WeightOrder.GERMAN, WeightOrder.UNICODE_14)
-                        .anyMatch(characterOrder::equals);
     }
 
     /** Returns whether a data type implies this collation. It then prevails over any other but the binary one. */
@@ -185,22 +147,22 @@ public enum Collation {
     }
 
     public int compare(String left, String right) {
-        return left.equals(right) ? 0 : order.compare(foldSupplementary(left), foldSupplementary(right));
+        return left.equals(right) ? 0 : order.compare(left, right);
     }
 
     /** Returns bytes whose unsigned order is that of {@link #compare}. They are stored in indexes. */
     public byte[] createSortKey(String text) {
-        return order.createSortKey(foldSupplementary(text));
+        return order.createSortKey(text);
     }
 
     /** Returns {@link #createSortKey}, or a prefix of it of at least {@code minimumBytes}. */
     public byte[] createLeadingSortKey(String text, int minimumBytes) {
-        return order.createLeadingSortKey(foldSupplementary(text), minimumBytes);
+        return order.createLeadingSortKey(text, minimumBytes);
     }
 
     /** Returns bytes with which the sort key of every string that matches {@code LIKE 'prefix%'} starts. */
     public byte[] createSortKeyPrefix(String prefix) {
-        return order.createSortKeyPrefix(foldSupplementary(prefix));
+        return order.createSortKeyPrefix(prefix);
     }
 
     /** Returns whether two single characters are equal, which is how LIKE matches. */
@@ -215,20 +177,10 @@ public enum Collation {
             return caseInsensitive
                     && Ascii.toLowerCase((char) leftCodePoint) == Ascii.toLowerCase((char) rightCodePoint);
         }
-        return characterOrder.compare(
-                        foldSupplementary(Character.toString(leftCodePoint)),
-                        foldSupplementary(Character.toString(rightCodePoint)))
-                == 0;
+        return characterOrder.compare(Character.toString(leftCodePoint), Character.toString(rightCodePoint)) == 0;
     }
 
     public boolean isCaseInsensitive() {
         return caseInsensitive;
-    }
-
-    /** {@code utf8mb4_unicode_ci} predates the characters above U+FFFF and treats them all as equal. */
-    private String foldSupplementary(String text) {
-        return this == UTF8MB4_UNICODE_CI_V1 && Values.countCharacters(text) < text.length()
-                ? text.replaceAll("[^\\x00-\\uFFFF]", "\uFFFD")
-                : text;
     }
 }

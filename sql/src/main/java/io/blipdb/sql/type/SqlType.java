@@ -207,10 +207,6 @@ public record SqlType(
         };
     }
 
-    public SqlType atCollationVersion(CollationVersion version) {
-        return new SqlType(kind, length, scale, unsigned, collation.atVersion(version), members, zerofillWidth);
-    }
-
     public TypeFamily family() {
         return kind.getFamily();
     }

@@ -199,6 +199,15 @@ class ConversionComparisonTest {
 
     @ParameterizedTest
     @ValueSource(
+            strings = {"2027-01-02T03:04:05", "2027-01-02T03:04:05.123", "2027-01-02T03:04:05Z", "20270102T030405"})
+    void jsonValueReadsIsoText(String text) throws Exception {
+        servers.assertSameResult(
+                "SELECT JSON_VALUE('\"%1$s\"', '$' RETURNING DATE), JSON_VALUE('\"%1$s\"', '$' RETURNING DATETIME)"
+                        .formatted(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
             strings = {"CASE id + 0 WHEN 1 THEN 0 ELSE price END", "DISTINCT IF(id = 1, 0, price)", "IF(1, 0, 1.50)"})
     void groupConcatGivesAConditionalTheScaleOfMySql(String argument) throws Exception {
         servers.assertSameResult("""

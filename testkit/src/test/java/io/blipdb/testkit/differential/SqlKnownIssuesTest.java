@@ -132,18 +132,6 @@ class SqlKnownIssuesTest {
                 EXECUTE query USING @note""".formatted(anchor));
     }
 
-    @Test
-    @ExpectedFailure(issue = "table_copy_keeps_stored_value", message = "MySQL: \\[2024-01-02], BlipDB: \\[2024-01-01]")
-    void tableCopyComputesAStoredColumnInTheTimeZoneOfItsSession() throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (price INT, sold_at TIMESTAMP, sold_on DATE AS (DATE(sold_at)) STORED);
-                SET time_zone = '+00:00';
-                INSERT INTO sale (price, sold_at) VALUES (1, '2024-01-01 20:00:00');
-                SET time_zone = '+09:00';
-                ALTER TABLE sale MODIFY price BIGINT;
-                SELECT sold_on FROM sale""");
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {

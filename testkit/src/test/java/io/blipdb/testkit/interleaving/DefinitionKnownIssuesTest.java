@@ -148,6 +148,7 @@ class DefinitionKnownIssuesTest {
                             null,
                             clusterId,
                             null,
+                            null,
                             null);
                     return SchemaChanges.startChange(editor, table, change);
                 }),

@@ -47,6 +47,9 @@ class ReleasedDataTest {
             assertThat(executeSql(node, "SELECT id FROM shop.buyer WHERE LOWER(email) = 'ann@example.com'"))
                     .containsExactly("1");
 
+            assertThatThrownBy(() -> executeSql(node, "DELETE FROM shop.collision WHERE id = 1"))
+                    .hasFieldOrPropertyWithValue("errorCode", 1235);
+            executeSql(node, "ALTER TABLE shop.collision DROP KEY round_count");
             executeSql(node, "DELETE FROM shop.collision WHERE id = 1");
             assertThat(executeSql(node, "CHECK TABLE shop.bracket, shop.import, shop.buyer, shop.collision"))
                     .filteredOn("OK"::equals)

@@ -2,180 +2,121 @@ package io.blipdb.sql.binder.table;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
-import io.blipdb.sql.binder.BuiltInFunctions;
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.CollationVersion;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.MigrationFailure;
+import io.blipdb.sql.catalog.RulesVersion;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.catalog.ValueSource;
-import io.blipdb.sql.parser.SqlParser;
-import io.blipdb.sql.parser.tree.ExpressionNode;
-import io.blipdb.sql.type.CollationVersion;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeKind;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the virtual columns and functional key parts for which release 0.1.0 may have stored other values than their
- * expressions have today. Its differences include implicit conversions, so only the listed expressions are trusted.
- */
+/** Finds the keys and values that an earlier release has stored, and on which nothing may rely before their migration. */
 public final class OutdatedValues {
+    /** The collations whose keys differ at {@link CollationVersion#VERSION_1}. */
+    private static final Set<Collation> CHANGED_COLLATIONS = EnumSet.of(
+            Collation.UTF8MB3_GENERAL_CI,
+            Collation.UTF8MB4_GENERAL_CI,
+            Collation.UTF8MB3_UNICODE_CI,
+            Collation.UTF8MB3_UNICODE_520_CI,
+            Collation.UTF8MB4_UNICODE_CI,
+            Collation.UTF8MB4_UNICODE_520_CI,
+            Collation.UTF8MB4_0900_AI_CI,
+            Collation.UTF8MB4_0900_AS_CS,
+            Collation.UTF8MB4_0900_AS_CI);
+
     private OutdatedValues() {}
 
-    /** Returns whether the stored values of {@code column} must not be read until {@code table} has been migrated. */
+    public static boolean awaitsMigration(Table table) {
+        RulesVersion version = table.getDefinition().rulesVersion();
+        return version == RulesVersion.RELEASE_0_1
+                || (version != RulesVersion.CURRENT
+                        && (table.getChecks().stream().anyMatch(CheckConstraint::enforced)
+                                || table.getColumns().stream()
+                                        .anyMatch(column -> column.source().expression() != null
+                                                && !column.source().isCurrentTimestamp(column.type()))));
+    }
+
+    /** Returns whether ALTER TABLE ... FORCE computes the generated columns of {@code table} again. */
+    public static boolean needsRepair(Table table) {
+        return table.getDefinition().rulesVersion().isBefore(RulesVersion.RELEASE_0_2)
+                && table.getColumns().stream().anyMatch(Column::isGenerated);
+    }
+
+    /** Returns the failure of the migration of {@code table}, if that needs the operator. */
+    public static @Nullable MigrationFailure findFailure(Table table) {
+        MigrationFailure failure = table.getDefinition().migrationFailure();
+        return failure == null || failure.isTransient() ? null : failure;
+    }
+
+    /** Returns whether the keys of {@code index} cannot be computed. A secondary entry contains the primary key. */
+    public static boolean hasOutdatedKeys(Table table, Index index) {
+        return table.getDefinition().collationVersion() == CollationVersion.VERSION_1
+                && (index.getColumnPositions().stream()
+                                .anyMatch(position -> hasChangedKeys(
+                                        table.getColumns().get(position).type()))
+                        || (!index.isPrimary() && hasOutdatedKeys(table, table.getPrimaryIndex())));
+    }
+
+    public static boolean hasOutdatedKeys(Table table) {
+        return table.getIndexes().stream().anyMatch(index -> hasOutdatedKeys(table, index));
+    }
+
+    /** Returns whether the current rules may equate two rows in the columns of the unique {@code index}. */
+    public static boolean mayHaveDuplicates(Table table, Index index) {
+        return hasOutdatedKeys(table, index) || hasOutdatedColumn(table, index.getColumnPositions());
+    }
+
+    public static boolean hasOutdatedColumn(Table table, List<Integer> columnPositions) {
+        return table.getDefinition().rulesVersion() != RulesVersion.CURRENT
+                && columnPositions.stream()
+                        .anyMatch(position -> mayBeOutdated(table.getColumns().get(position), table));
+    }
+
+    /** Returns whether a row of {@code child} may match its parent only by the collations of release 0.1.0. */
+    public static boolean mayHaveOrphans(Table child, ForeignKey foreignKey) {
+        return child.getDefinition().rulesVersion() == RulesVersion.RELEASE_0_1
+                && foreignKey.columnNames().stream()
+                        .anyMatch(name -> hasChangedKeys(child.getColumns()
+                                .get(child.findColumnPosition(name))
+                                .type()));
+    }
+
+    /** Returns whether the stored values of {@code column} must be presumed to differ from its expression. */
     public static boolean mayBeOutdated(Column column, Table table) {
-        if (column.source().kind() != ValueSource.Kind.GENERATED_VIRTUAL) {
-            return false;
-        }
-        if (table.getDefinition().collationVersion() != CollationVersion.VERSION_1) {
-            return !Boolean.TRUE.equals(table.getDefinition().hasCurrentCaseMapping())
-                    && mapsCase(column, table)
-                    && !readsVersionedText(column, table);
-        }
-        ExpressionNode node =
-                SqlParser.parseExpression(requireNonNull(column.source().expression()));
-        SqlType type = column.type();
-        return !(type.isString() && isUnchangedText(node, table))
-                && !(type.isInteger() && isUnchangedInteger(node, table))
-                && !(type.kind() == TypeKind.DATE && isFieldOfDate(node, "date", table));
+        return isUnverified(column, table) && !StableExpressions.isStable(column, table);
     }
 
-    /**
-     * Returns whether a query can compute another value from the expression of {@code column} than the column holds. By
-     * the rules of version 3, JSON text does not yield to the collation of a second column, and some conversions differ.
-     */
-    public static boolean mayDifferFromQuery(Column column, Table table) {
-        return column.usesVersion3Rules() && mayParseTemporalText(column, table);
-    }
-
-    /**
-     * Returns whether a migration at cluster version 4 computes the functional key part {@code column} by the current rules,
-     * so that queries can use it. An earlier binding must stay, because it has determined the column's type.
-     */
-    public static boolean getsCurrentRules(Column column, Table table) {
-        return column.isHidden() && isRecomputedByMigration(column, table) && mayParseTemporalText(column, table);
-    }
-
-    /** The rules of version 3 parse malformed dates and times differently, which only the values of a row can reveal. */
-    private static boolean mayParseTemporalText(Column column, Table table) {
-        List<ExpressionNode> nodes =
-                TableExpressions.listNodes(requireNonNull(column.source().expression()));
-        List<SqlType> operandTypes =
-                streamOperands(column, table).map(Column::type).toList();
-        return operandTypes.stream().anyMatch(type -> !type.isNumeric() && !type.isTemporal())
-                && (operandTypes.stream().anyMatch(SqlType::isTemporal)
-                        || nodes.stream().anyMatch(OutdatedValues::isTemporalOperation));
-    }
-
-    private static boolean isTemporalOperation(ExpressionNode node) {
-        return switch (node) {
-            case ExpressionNode.DateArithmetic _, ExpressionNode.Extract _, ExpressionNode.TimestampDifference _ ->
-                true;
-            case ExpressionNode.FunctionCall call -> BuiltInFunctions.isTemporalFunction(call.name());
-            case ExpressionNode.Cast cast ->
-                switch (cast.type().name()) {
-                    case DATE, TIME, DATETIME, TIMESTAMP -> true;
-                    default -> false;
-                };
-            case ExpressionNode.Literal literal ->
-                switch (literal.kind()) {
-                    case DATE, TIME, TIMESTAMP -> true;
-                    default -> false;
-                };
-            default -> false;
-        };
-    }
-
-    /**
-     * A stored column keeps its values until their rows are written. A migration has no session, so it cannot compute a
-     * value that depends on one.
-     */
-    public static boolean isRecomputedByMigration(Column column, Table table) {
-        return column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
-                && (CollationVersions.affectsValue(table, column) || mayBeOutdated(column, table))
-                && !SessionDependencies.dependsOnTimeZone(column, table)
-                && SessionDependencies.findSettings(column).isEmpty();
-    }
-
-    /**
-     * Returns whether an update that changes no operand of {@code column} must keep its value, which release 0.1.0 may have
-     * computed differently, and which child rows may reference.
-     */
-    public static boolean isKeptByUpdate(Column column, Table table) {
-        return column.source().kind() == ValueSource.Kind.GENERATED_STORED
-                && column.usesVersion3Rules()
-                && !SessionDependencies.dependsOnTimeZone(column, table)
-                && SessionDependencies.findSettings(column).isEmpty();
-    }
-
-    /** Returns whether a virtual {@code column} calls UPPER or LOWER, itself or through another. */
-    private static boolean mapsCase(Column column, Table table) {
-        return column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
-                && (TableExpressions.listNodes(requireNonNull(column.source().expression())).stream()
-                                .anyMatch(node -> node instanceof ExpressionNode.FunctionCall call
-                                        && call.name().matches("(?i)upper|lower"))
-                        || streamOperands(column, table).anyMatch(operand -> mapsCase(operand, table)));
-    }
-
-    /** Every release's migration has recomputed a column that reads text in a collation with two versions. */
-    private static boolean readsVersionedText(Column column, Table table) {
+    /** Returns whether the migration has yet to compare {@code column}. It cannot compute a value that needs a session. */
+    public static boolean isUnverified(Column column, Table table) {
         return column.isGenerated()
-                && streamOperands(column, table)
-                        .anyMatch(operand -> operand.type()
-                                        .collation()
-                                        .atVersion(CollationVersion.VERSION_1)
-                                        .isSuperseded()
-                                || readsVersionedText(operand, table));
+                && table.getDefinition().rulesVersion() != RulesVersion.CURRENT
+                && !SessionDependencies.dependsOnSession(column, table);
     }
 
-    private static Stream<Column> streamOperands(Column column, Table table) {
-        return TableExpressions.findColumnNames(requireNonNull(column.source().expression())).stream()
-                .map(name -> table.getColumns().get(table.findColumnPosition(name)));
+    /** Returns the error with which this release refuses the expression of {@code column}, or null. */
+    public static @Nullable SqlException findBindingError(Column column, Table table) {
+        return findBindingError(requireNonNull(column.source().expression()), table);
     }
 
-    private static boolean isUnchangedText(ExpressionNode node, Table table) {
-        if (!(node instanceof ExpressionNode.FunctionCall call)) {
-            SqlType type = getOperandType(node, table);
-            return node instanceof ExpressionNode.Literal || type.isString() || type.kind() == TypeKind.JSON;
+    public static @Nullable SqlException findBindingError(String expression, Table table) {
+        try {
+            TableExpressions.bindText(expression, table.getColumns());
+            return null;
+        } catch (SqlException refusal) {
+            return refusal;
         }
-        List<ExpressionNode> arguments = call.arguments();
-        return switch (Ascii.toLowerCase(call.name())) {
-            case "concat", "concat_ws", "reverse", "md5", "sha1", "unhex", "json_unquote" ->
-                arguments.stream().allMatch(argument -> isUnchangedText(argument, table));
-            case "left", "right", "substring", "substring_index", "sha2", "json_extract" ->
-                isUnchangedText(arguments.getFirst(), table)
-                        && arguments.stream()
-                                .skip(1)
-                                .allMatch(argument -> argument instanceof ExpressionNode.Literal literal
-                                        && !String.valueOf(literal.value()).contains("**"));
-            default -> false;
-        };
     }
 
-    private static boolean isUnchangedInteger(ExpressionNode node, Table table) {
-        return switch (node) {
-            case ExpressionNode.Literal literal -> literal.value() instanceof Long;
-            case ExpressionNode.Arithmetic arithmetic ->
-                isUnchangedInteger(arithmetic.left(), table) && isUnchangedInteger(arithmetic.right(), table);
-            default ->
-                getOperandType(node, table).isInteger()
-                        || isFieldOfDate(node, "year", table)
-                        || isFieldOfDate(node, "month", table);
-        };
-    }
-
-    private static boolean isFieldOfDate(ExpressionNode node, String functionName, Table table) {
-        return node instanceof ExpressionNode.FunctionCall call
-                && call.name().equalsIgnoreCase(functionName)
-                && getOperandType(call.arguments().getFirst(), table).hasDate();
-    }
-
-    /** Returns the type of a column whose stored values are current, and that of NULL for any other node. */
-    private static SqlType getOperandType(ExpressionNode node, Table table) {
-        if (!(node instanceof ExpressionNode.ColumnReference reference)) {
-            return SqlType.NULL;
-        }
-        Column column = table.getColumns().get(table.findColumnPosition(reference.name()));
-        return mayBeOutdated(column, table) ? SqlType.NULL : column.type();
+    /** The key of an ENUM or SET value is its number. */
+    static boolean hasChangedKeys(SqlType type) {
+        return type.isString() && !type.hasMembers() && CHANGED_COLLATIONS.contains(type.collation());
     }
 }

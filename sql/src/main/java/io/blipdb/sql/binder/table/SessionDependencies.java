@@ -22,7 +22,30 @@ public final class SessionDependencies {
 
     /** Returns whether the expression of {@code column} converts between an instant and a local time. */
     public static boolean dependsOnTimeZone(Column column, Table table) {
-        return listNodes(column).stream()
+        return dependsOnTimeZone(listNodes(column), table);
+    }
+
+    /** Returns whether the value of the generated {@code column} depends on the time zone or a setting of its writer. */
+    public static boolean dependsOnSession(Column column, Table table) {
+        String text = column.source().expression();
+        return text != null && (column.type().kind() == TypeKind.TIMESTAMP || dependsOnSession(text, table));
+    }
+
+    public static boolean dependsOnSession(String expression, Table table) {
+        List<ExpressionNode> nodes = TableExpressions.listNodes(expression);
+        return dependsOnTimeZone(nodes, table) || nodes.stream().anyMatch(node -> findSetting(node) != null);
+    }
+
+    /** Returns the stored generated columns of {@code table} that depend on the session. */
+    public static List<Column> listStoredColumns(Table table) {
+        return table.getColumns().stream()
+                .filter(column ->
+                        column.source().kind() == ValueSource.Kind.GENERATED_STORED && dependsOnSession(column, table))
+                .toList();
+    }
+
+    private static boolean dependsOnTimeZone(List<ExpressionNode> nodes, Table table) {
+        return nodes.stream()
                 .anyMatch(node -> isCallOf(node, "unix_timestamp")
                         || isCallOf(node, "from_unixtime")
                         || (node instanceof ExpressionNode.ColumnReference reference

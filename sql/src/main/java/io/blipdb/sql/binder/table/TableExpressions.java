@@ -18,6 +18,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -46,21 +47,26 @@ public final class TableExpressions {
         return bindText(Objects.requireNonNull(column.source().expression()), scope);
     }
 
-    /**
-     * Like {@link #bindSource}, but a default of an earlier release that this one refuses fails only the statements that
-     * evaluate it.
-     */
     public static Expression bindOrDeferError(Column column, List<Column> columns) {
+        return bindOrDeferError(Objects.requireNonNull(column.source().expression()), columns);
+    }
+
+    /** Like {@link #bindText}, but {@code text} of an earlier release that this one refuses fails only when it is evaluated. */
+    public static Expression bindOrDeferError(String text, List<Column> columns) {
         try {
-            return bindSource(column, columns);
+            return bindText(text, columns);
         } catch (SqlException refusal) {
-            return Derivation.of(column.type()).build(List.of(new RowValue(0, column.type(), true)), (_, _) -> {
-                throw SqlException.withMessage(
-                        refusal.getCode(),
-                        "The expression of column '%s' must be replaced with ALTER TABLE: %s"
-                                .formatted(column.name(), refusal.getMessage()));
+            // The operand keeps the expression from being folded.
+            return Derivation.of(SqlType.BIGINT).build(List.of(new RowValue(0, SqlType.BIGINT, true)), (_, _) -> {
+                throw createRefusal(text, refusal);
             });
         }
+    }
+
+    /** Returns the error for the stored expression {@code text}, whose binding has failed with {@code cause}. */
+    public static SqlException createRefusal(String text, SqlException cause) {
+        return SqlException.withMessage(
+                cause.getCode(), "ALTER TABLE must replace the expression %s: %s".formatted(text, cause.getMessage()));
     }
 
     /** Returns the case-insensitive set of the columns that the expression {@code text} refers to. */

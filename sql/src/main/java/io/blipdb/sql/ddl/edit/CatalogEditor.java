@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.LockMode;
@@ -23,15 +22,11 @@ import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,15 +51,11 @@ public final class CatalogEditor {
     private final Map<QualifiedName, View> views = new HashMap<>();
     private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
     private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
-    private final boolean hasReachedVersion3;
-    private final boolean hasReachedVersion4;
     private int nextId;
     private long addedBytes;
     private @Nullable LoggedStatement loggedStatement;
 
     CatalogEditor(Transaction transaction, Catalog catalog, TransactionManager manager) {
-        this.hasReachedVersion3 = manager.hasReachedVersion3();
-        this.hasReachedVersion4 = manager.getClusterVersion() >= VersionRange.VERSION_4;
         this.transaction = transaction;
         this.catalog = catalog;
         byte[] storedId = transaction.get(CatalogKeys.encodeNextIdKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
@@ -105,7 +96,6 @@ public final class CatalogEditor {
     }
 
     public void putDatabase(Database database) {
-        checkReadableByAllMembers(database.collation());
         putRecord(CatalogKeys.encodeDatabaseKey(database.name()), database);
     }
 
@@ -148,7 +138,6 @@ public final class CatalogEditor {
 
     /** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
     public void putTable(Table table) {
-        checkReadableByAllMembers(table.getDefinition());
         editedTables.put(table.getQualifiedName(), table);
     }
 
@@ -209,15 +198,10 @@ public final class CatalogEditor {
 
     /** Builds {@code draft}, which alters {@code source} unless that is null, by rules that all members know. */
     public Table buildTable(TableDraft draft, @Nullable Table source) {
-        return draft.build(source, this::allocateId, hasReachedVersion4);
+        return draft.build(source, this::allocateId);
     }
 
     public void putAccount(Account account) {
-        // Release 0.1.0 would take such a grant for one on the whole table.
-        if (!hasReachedVersion3
-                && account.grants().stream().anyMatch(grant -> grant.scope().column() != null)) {
-            throw SqlException.unsupported("column privileges before cluster version 3");
-        }
         storeInitialRoot();
         accounts.put(account.name(), account);
         storeAccount(account);
@@ -258,27 +242,6 @@ public final class CatalogEditor {
 
     void writeNextId() {
         transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
-    }
-
-    private void checkReadableByAllMembers(TableDefinition definition) {
-        checkReadableByAllMembers(definition.collation());
-        definition.columns().forEach(column -> checkReadableByAllMembers(column.type()));
-        if (definition.pendingChange() != null) {
-            checkReadableByAllMembers(definition.pendingChange().target());
-        }
-    }
-
-    private void checkReadableByAllMembers(SqlType type) {
-        if (type.kind() == TypeKind.POINT && !hasReachedVersion3) {
-            throw SqlException.unsupported("POINT before cluster version 3");
-        }
-        checkReadableByAllMembers(type.collation());
-    }
-
-    private void checkReadableByAllMembers(Collation collation) {
-        if (collation.needsClusterVersion3() && !hasReachedVersion3) {
-            throw SqlException.unsupported(collation.getName() + " before cluster version 3");
-        }
     }
 
     /** The configured root account exists only while no account is stored, so the first stored one must be root. */

@@ -54,7 +54,7 @@ final class TableChanges {
             for (Table changing : catalog.getChangingTables()) {
                 QualifiedName name = changing.getQualifiedName();
                 if (relatedNames.contains(name) && !tablesWithEndedChange.contains(name)) {
-                    throw new PendingChangeException(name);
+                    yieldToEdit(changing, transaction);
                 }
             }
             writtenNames.addAll(
@@ -76,6 +76,22 @@ final class TableChanges {
             transaction.delete(CatalogKeys.encodeAutoIncrementKey(counterId));
             transaction.delete(CatalogKeys.encodeReservationsKey(counterId));
             transaction.delete(CatalogKeys.encodeHighestValueKey(counterId));
+        }
+    }
+
+    /**
+     * A migration that only reads its own rows can take hours. It does not delay other DDL, and starts over if that
+     * replaces its table. Any other change does.
+     */
+    private void yieldToEdit(Table changing, Transaction transaction) {
+        SchemaChange change = Objects.requireNonNull(changing.getPendingChange());
+        if (!change.verifiesRules()
+                || !change.validatedForeignKeys().isEmpty()
+                || !change.target().indexes().equals(changing.getIndexes())) {
+            throw new PendingChangeException(changing.getQualifiedName());
+        }
+        if (editor.getChangedTableNames().contains(changing.getQualifiedName())) {
+            transaction.delete(CatalogKeys.encodeProgressKey(change.id()));
         }
     }
 

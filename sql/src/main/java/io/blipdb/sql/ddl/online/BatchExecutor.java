@@ -61,8 +61,7 @@ final class BatchExecutor {
                     return writer.isBackfilled(snapshot, key, value) ? 0 : backfillRow(transaction, writer, key, value);
                 }
                 plan.getValidator()
-                        .validateRow(
-                                snapshot, null, plan.getTarget().getLayout().decodeRow(value), true);
+                        .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value), true);
                 return 0;
             });
         }

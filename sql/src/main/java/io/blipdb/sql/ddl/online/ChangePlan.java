@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
@@ -16,6 +15,7 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +29,22 @@ final class ChangePlan implements RowChangeListener {
 
     ChangePlan(Table source, Catalog catalog) {
         SchemaChange change = requireNonNull(source.getPendingChange());
-        EvaluationContext context = new StrictEvaluationContext(
-                ZoneId.of(change.timeZoneId()),
-                Instant.ofEpochMilli(change.startEpochMillis()),
-                mode -> mode.equals(RowConverter.KEEP_ZERO_MODE) && Boolean.TRUE.equals(change.keepsZeroIds()));
+        // A migration must accept what a non-strict session has stored.
+        EvaluationContext context = change.isMigration()
+                ? new ValueComparison.LenientContext(change, ValueComparison.ZERO_DATE_MODES)
+                : new StrictEvaluationContext(
+                        ZoneId.of(change.timeZoneId()),
+                        Instant.ofEpochMilli(change.startEpochMillis()),
+                        mode -> mode.equals(RowConverter.KEEP_ZERO_MODE) && Boolean.TRUE.equals(change.keepsZeroIds()));
         this.source = source;
         this.target = new Table(change.target());
-        List<ResolvedForeignKey> keptKeys = change.isMigration()
-                ? Stream.concat(
-                                catalog.getOutgoingForeignKeys(source).stream(),
-                                catalog.getIncomingForeignKeys(source).stream())
-                        .toList()
-                : List.of();
+        List<ResolvedForeignKey> keptKeys =
+                change.isMigration() || change.generatedValues() == SchemaChange.GeneratedValues.REPAIR
+                        ? Stream.concat(
+                                        catalog.getOutgoingForeignKeys(source).stream(),
+                                        catalog.getIncomingForeignKeys(source).stream())
+                                .toList()
+                        : List.of();
         RowConverter converter = new RowConverter(source, target, keptKeys, context);
         boolean rebuilds = converter.isRebuild();
         TargetEntries entries = new TargetEntries(target, context);
@@ -56,11 +60,7 @@ final class ChangePlan implements RowChangeListener {
                 .map(key -> new PendingForeignKey(
                         ResolvedForeignKey.resolve(key, target, catalog.findTable(key.parentName()))))
                 .toList();
-        List<MigratedForeignKey> migratedKeys = catalog.getOutgoingForeignKeys(source).stream()
-                .filter(key -> change.isMigration() && CollationVersions.affectsForeignKey(source, key.definition()))
-                .map(MigratedForeignKey::new)
-                .toList();
-        this.validator = new RowValidator(source, target, rebuilds, foreignKeys, migratedKeys, context);
+        this.validator = new RowValidator(source, target, rebuilds, foreignKeys, context);
     }
 
     Table getSource() {
@@ -93,9 +93,8 @@ final class ChangePlan implements RowChangeListener {
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         try {
             @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
-            if (targetRow != null) {
-                validator.validateRow(
-                        context.getTransaction(), oldRow, targetRow, WriteContext.checksForeignKeys(context));
+            if (targetRow != null && needsValidation(oldRow, requireNonNull(newRow))) {
+                validator.validateRow(context.getTransaction(), targetRow, WriteContext.checksForeignKeys(context));
             }
         } catch (SqlException violation) {
             if (!Progress.hasFailed(
@@ -106,10 +105,22 @@ final class ChangePlan implements RowChangeListener {
         }
     }
 
+    /** Clients write by the current rules. But an update can move a kept value to a key that the migration has passed. */
+    private boolean needsValidation(@Nullable Object @Nullable [] oldRow, @Nullable Object[] newRow) {
+        return !isMigration()
+                || (oldRow != null
+                        && !Arrays.equals(
+                                source.getLayout().encodePrimaryKey(oldRow),
+                                source.getLayout().encodePrimaryKey(newRow)));
+    }
+
+    private boolean isMigration() {
+        return requireNonNull(source.getPendingChange()).isMigration();
+    }
+
     @Override
     public boolean observesColumn(int columnPosition) {
-        return (source.getColumns().get(columnPosition).getMask()
-                        & (writer.getColumnMask() | validator.getColumnMask()))
-                != 0;
+        long columnMask = writer.getColumnMask() | (isMigration() ? 0 : validator.getColumnMask());
+        return (source.getColumns().get(columnPosition).getMask() & columnMask) != 0;
     }
 }

@@ -5,6 +5,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
@@ -35,6 +36,10 @@ final class PendingForeignKey implements RowChangeListener {
     PendingForeignKey(ResolvedForeignKey foreignKey) {
         if (foreignKey.parent() == null) {
             throw SqlException.unsupported("adding a foreign key and the key that it references in one statement");
+        }
+        if (OutdatedValues.hasOutdatedKeys(
+                foreignKey.parent().table(), foreignKey.parent().index().getIndex())) {
+            throw SqlException.unsupported("adding a foreign key before its parent is migrated");
         }
         this.foreignKey = foreignKey;
         this.child = foreignKey.child();

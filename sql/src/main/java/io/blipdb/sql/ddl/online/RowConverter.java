@@ -8,8 +8,8 @@ import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.ReplicatedValues;
+import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Column;
@@ -66,7 +66,7 @@ public final class RowConverter {
         this(source, target, List.of(), context);
     }
 
-    /** {@code keptKeys} are foreign keys of or to {@code source} whose values a migration must not change. */
+    /** {@code keptKeys} are foreign keys of or to {@code source} whose values a migration or repair must not change. */
     RowConverter(Table source, Table target, List<ResolvedForeignKey> keptKeys, EvaluationContext context) {
         this.keptKeys = keptKeys;
         this.source = source;
@@ -91,6 +91,16 @@ public final class RowConverter {
     private boolean isMigration() {
         SchemaChange change = source.getPendingChange();
         return change != null && change.isMigration();
+    }
+
+    /** A migration replaces only virtual values of an earlier release. Stored ones need ALTER TABLE ... FORCE. */
+    private boolean repairsValues(Column column) {
+        SchemaChange change = source.getPendingChange();
+        return change != null
+                && column.isGenerated()
+                && (change.generatedValues() == SchemaChange.GeneratedValues.REPAIR
+                        || (change.verifiesRules() && column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL))
+                && !SessionDependencies.dependsOnSession(column, target);
     }
 
     private boolean recomputesStoredColumns() {
@@ -191,6 +201,9 @@ public final class RowConverter {
             return assignValue(
                     column, TextFormat.formatValue(sourceType, value, context.getTimeZone()), SqlType.LONGTEXT);
         }
+        if (value != null && type.kind() == TypeKind.YEAR && sourceType.hasDate()) {
+            throw new SqlException(ErrorCode.WARN_DATA_OUT_OF_RANGE, column.name(), 1);
+        }
         if (value instanceof Number number) {
             if ((type.kind() == TypeKind.YEAR || type.kind() == TypeKind.BIT) && value instanceof Double fraction) {
                 return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
@@ -264,14 +277,15 @@ public final class RowConverter {
         String text = column.source().expression();
         // Queries may compute a virtual column instead of reading it, so a new column must not use its stored value.
         boolean isVirtual = column.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL && !column.isHidden();
-        boolean computed = isMigration()
-                ? isRebuild() && OutdatedValues.isRecomputedByMigration(column, source)
-                : isRebuild()
-                        && (isVirtual
-                                || (column.isGenerated() && recomputesStoredColumns())
-                                || ((column.isGenerated() || sourcePosition < 0) && changes.needsNewValues(column)));
+        boolean computed = isRebuild()
+                && (repairsValues(column)
+                        || (!isMigration()
+                                && (isVirtual
+                                        || (column.isGenerated() && recomputesStoredColumns())
+                                        || ((column.isGenerated() || sourcePosition < 0)
+                                                && changes.needsNewValues(column)))));
         Expression expression =
-                text != null && computed ? TableExpressions.bindSource(column, target.getColumns()) : null;
+                text != null && computed ? TableExpressions.bindOrDeferError(column, target.getColumns()) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, changes.getMissingValue(column));
     }
 

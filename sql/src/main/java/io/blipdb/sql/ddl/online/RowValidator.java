@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.table.ColumnChanges;
 import io.blipdb.sql.error.ErrorCode;
@@ -25,7 +25,7 @@ final class RowValidator {
     private final BitSet notNullPositions = new BitSet();
     private final Map<CheckConstraint, Expression> violationsByCheck = new LinkedHashMap<>();
     private final List<PendingForeignKey> foreignKeys;
-    private final List<MigratedForeignKey> migratedKeys;
+    private final ValueComparison comparison;
     private final EvaluationContext context;
     private final long columnMask;
 
@@ -34,10 +34,10 @@ final class RowValidator {
             Table target,
             boolean rebuilds,
             List<PendingForeignKey> foreignKeys,
-            List<MigratedForeignKey> migratedKeys,
             EvaluationContext context) {
-        this.migratedKeys = migratedKeys;
-        boolean isMigration = requireNonNull(source.getPendingChange()).isMigration();
+        SchemaChange change = requireNonNull(source.getPendingChange());
+        boolean isMigration = change.isMigration();
+        this.comparison = new ValueComparison(source, target, change);
         this.foreignKeys = foreignKeys;
         this.context = context;
         List<Integer> nullableSlots = source.getColumns().stream()
@@ -55,19 +55,19 @@ final class RowValidator {
         BitSet readPositions = (BitSet) notNullPositions.clone();
         ColumnChanges changes = new ColumnChanges(source, target.getColumns());
         for (CheckConstraint check : target.getChecks()) {
-            boolean canFail = isMigration
-                    ? CollationVersions.affectsExpression(source, check.expression())
-                    : rebuilds || !source.getChecks().contains(check) || !changes.keepsResult(check.expression());
+            boolean canFail = !isMigration
+                    && (rebuilds || !source.getChecks().contains(check) || !changes.keepsResult(check.expression()));
             if (check.enforced() && canFail) {
                 violationsByCheck.put(
-                        check, TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));
+                        check,
+                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target.getColumns()));
                 TableExpressions.findColumnNames(check.expression())
                         .forEach(name -> readPositions.set(target.findColumnPosition(name)));
             }
         }
         foreignKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
-        migratedKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
-        this.columnMask = target.getLayout().getColumnMask(readPositions)
+        this.columnMask = (comparison.isEmpty() ? 0 : ColumnMask.ALL)
+                | target.getLayout().getColumnMask(readPositions)
                 | (violationsByCheck.isEmpty() ? 0 : ColumnMask.EXISTENCE);
     }
 
@@ -80,12 +80,8 @@ final class RowValidator {
         return foreignKeys;
     }
 
-    /** Validates {@code row}. {@code oldRow} is the source row that a client has replaced with it, if any. */
-    void validateRow(
-            Transaction transaction,
-            @Nullable Object @Nullable [] oldRow,
-            @Nullable Object[] row,
-            boolean checksForeignKeys) {
+    void validateRow(Transaction transaction, @Nullable Object[] row, boolean checksForeignKeys) {
+
         if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
             throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
         }
@@ -97,10 +93,6 @@ final class RowValidator {
         if (checksForeignKeys) {
             foreignKeys.forEach(key -> key.checkParentExists(transaction, row));
         }
-        for (MigratedForeignKey key : migratedKeys) {
-            if (oldRow == null || !key.hasSameKey(oldRow, row)) {
-                key.checkParentMatches(transaction, row);
-            }
-        }
+        comparison.verifyRow(row);
     }
 }

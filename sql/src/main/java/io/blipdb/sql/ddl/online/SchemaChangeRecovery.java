@@ -2,9 +2,9 @@ package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Continues the schema changes that have stopped making progress, as when the node that started one dies. Every node
  * runs it. A needless takeover is harmless, and ends as soon as another runner commits a batch. It also
- * executes the {@link CollationMigration}, for which no session waits.
+ * executes the {@link TableMigration}, for which no session waits.
  */
 public final class SchemaChangeRecovery implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeRecovery.class);
@@ -40,7 +40,8 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
-    private final CollationMigration migration;
+    private final Duration stallTimeout;
+    private final TableMigration migration;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("schema-change-recovery").daemon().factory());
     private Map<Integer, Long> previousBatchCounts = Map.of();
@@ -52,7 +53,8 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     public SchemaChangeRecovery(CatalogTransactions transactions, LoadProbe loadProbe, Duration stallTimeout) {
         this.transactions = transactions;
         this.loadProbe = loadProbe;
-        this.migration = new CollationMigration(transactions, Clock.systemUTC());
+        this.stallTimeout = stallTimeout;
+        this.migration = new TableMigration(transactions, Clock.systemUTC());
         executor.scheduleWithFixedDelay(
                 this::resumeStalledChanges, stallTimeout.toMillis(), stallTimeout.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -72,7 +74,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
                     Maps.difference(previousBatchCounts, batchCounts).entriesInCommon();
             previousBatchCounts = batchCounts;
             stalledChanges.forEach(this::resumeChange);
-            migrateCollations();
+            migrateTables();
         } catch (TransactionException failure) {
             LOGGER.info("Cannot resume a schema change now: {}", failure.getMessage());
         } catch (RuntimeException failure) {
@@ -80,9 +82,9 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         }
     }
 
-    private void migrateCollations() {
+    private void migrateTables() {
         while (!executor.isShutdown() && transactions.manager().getStatus().isReady()) {
-            OptionalInt groupId = migration.startNextGroup();
+            OptionalInt groupId = migration.startNextChange();
             if (groupId.isEmpty()) {
                 return;
             }
@@ -93,7 +95,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     /**
      * A restored cluster must not commit what its backup had not, so it cancels the changes that clients of another
      * cluster asked for. An earlier release records no cluster. Its change belongs to this one if it started while
-     * this node was running; any other is left to the nodes of that release while one remains.
+     * this node was running.
      */
     private void resumeChange(int groupId, long initialBatchCount) {
         SchemaChange change = findChange(groupId);
@@ -104,10 +106,10 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         boolean isOfThisCluster = change.clusterId() == null
                 ? !requireNonNull(initialGroupIds).contains(groupId)
                 : Objects.equals(change.clusterId(), manager.getClusterId());
-        if (change.isMigration() || isOfThisCluster) {
+        if (change.isMigration() ? !TableMigration.isObsolete(change) : isOfThisCluster) {
             LOGGER.info("Resuming schema change {} after batch {}", groupId, initialBatchCount);
             executeChange(groupId, initialBatchCount);
-        } else if (change.clusterId() != null || manager.getClusterVersion() >= VersionRange.VERSION_4) {
+        } else {
             LOGGER.warn("Cancelling schema change {}, which started before a restore, recovery or upgrade", groupId);
             new SchemaChangeRunner(transactions, groupId, loadProbe)
                     .cancelChange(new SqlException(ErrorCode.QUERY_INTERRUPTED));
@@ -124,7 +126,13 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     private void executeChange(int groupId, long initialBatchCount) {
         SchemaChangeRunner runner = new SchemaChangeRunner(transactions, groupId, loadProbe);
+        Stopwatch stopwatch = Stopwatch.createStarted();
         while (!executor.isShutdown() && runner.executeStep()) {
+            if (stopwatch.elapsed().compareTo(stallTimeout) >= 0) {
+                // A long change must not delay the migration of a table for which writes wait.
+                migrateTables();
+                stopwatch.reset().start();
+            }
             if (readBatchCounts().getOrDefault(groupId, 0L) > initialBatchCount + runner.getCommittedBatchCount()) {
                 return;
             }

@@ -141,10 +141,7 @@ final class SchemaChangeRunner {
         endChange(editTransactions, "cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
             if (change.isMigration()) {
-                CollationMigration.recordFailure(
-                        editor,
-                        table,
-                        new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis()));
+                TableMigration.recordFailure(editor, table, MigrationFailure.of(error, System.currentTimeMillis()));
                 editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
             } else {
                 editor.putTable(new Table(table.getDefinition().withPendingChange(null)));

@@ -40,15 +40,18 @@ final class TableCopier implements TargetWriter {
             Transaction transaction, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         @Nullable
         Object[] oldCopy = oldRow == null ? null : removeCopy(transaction, sourceLayout.encodePrimaryKey(oldRow));
-        @Nullable Object[] newCopy = null;
-        if (newRow != null) {
-            newCopy = converter.convertRow(transaction, newRow, oldCopy);
-            addCopy(transaction, sourceLayout.encodePrimaryKey(newRow), newCopy);
-        }
+        @Nullable
+        Object[] newCopy =
+                newRow == null ? null : addCopy(transaction, sourceLayout.encodePrimaryKey(newRow), newRow, oldCopy);
+        replaceEntries(transaction, oldCopy, newCopy);
+        return newCopy;
+    }
+
+    private void replaceEntries(
+            Transaction transaction, @Nullable Object @Nullable [] oldCopy, @Nullable Object @Nullable [] newCopy) {
         for (IndexLayout index : target.getLayout().getSecondaryLayouts()) {
             entries.replaceEntry(transaction, index, oldCopy, newCopy);
         }
-        return newCopy;
     }
 
     @Override
@@ -59,7 +62,8 @@ final class TableCopier implements TargetWriter {
     @Override
     public int backfillRow(Transaction transaction, byte[] key, byte[] value) {
         if (!isBackfilled(transaction, key, value)) {
-            applyWrite(transaction, null, sourceLayout.decodeRow(value));
+            // A key of release 0.1.0 cannot be computed from its row.
+            replaceEntries(transaction, null, addCopy(transaction, key, sourceLayout.decodeRow(value), null));
         }
         return value.length + key.length * (1 + target.getIndexes().size());
     }
@@ -77,7 +81,12 @@ final class TableCopier implements TargetWriter {
         return target.getLayout().decodeRow(value);
     }
 
-    private void addCopy(Transaction transaction, byte[] sourceKey, @Nullable Object[] copy) {
+    private @Nullable Object[] addCopy(
+            Transaction transaction,
+            byte[] sourceKey,
+            @Nullable Object[] sourceRow,
+            @Nullable Object @Nullable [] oldCopy) {
+        @Nullable Object[] copy = converter.convertRow(transaction, sourceRow, oldCopy);
         byte[] targetKey = target.getLayout().encodePrimaryKey(copy);
         entries.insertUniqueKey(
                 transaction,
@@ -86,6 +95,7 @@ final class TableCopier implements TargetWriter {
                 target.getLayout().encodeRow(copy),
                 copy);
         transaction.put(encodeMappingKey(sourceKey), targetKey, ColumnMask.ALL);
+        return copy;
     }
 
     private byte[] encodeMappingKey(byte[] sourceKey) {

@@ -43,12 +43,6 @@ public final class ColumnChanges {
                                 && keepsResult(text)));
     }
 
-    /** Returns the source's column whose stored values {@code column} keeps, or null. */
-    @Nullable
-    Column findUnchangedColumn(Column column) {
-        return needsNewValues(column) ? null : oldColumnsBySlot.get(column.slot());
-    }
-
     /** Returns the value that {@code column} gets in existing rows if it is added, and is not computed. */
     public @Nullable Object getMissingValue(Column column) {
         return StorageAssignment.assignMissingValue(source, column).decodeMissingValue();

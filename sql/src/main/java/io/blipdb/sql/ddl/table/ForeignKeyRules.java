@@ -13,7 +13,6 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,17 +36,13 @@ public final class ForeignKeyRules {
             Column childColumn = getColumn(child, foreignKey.columnNames().get(i));
             SqlType parentType = getColumn(parent, parentColumnName).type();
             if (!areCompatible(childColumn.type(), parentType)
-                    && !(isPlainText(child, childColumn.type()) && isPlainText(parent, parentType))) {
+                    && !(isPlainText(childColumn.type()) && isPlainText(parentType))) {
                 throw new SqlException(
                         ErrorCode.FK_INCOMPATIBLE_COLUMNS, childColumn.name(), parentColumnName, foreignKey.name());
             }
         }
         Side side = Side.find(parent, foreignKey.parentColumnNames());
         if (side == null) {
-            throw new SqlException(ErrorCode.FK_NO_UNIQUE_INDEX_PARENT, foreignKey.name(), parent.getName());
-        }
-        // Release 0.1.0 and the migration of its tables look a parent up by its complete key.
-        if (!side.isUniqueKey() && parent.getDefinition().collationVersion() == CollationVersion.VERSION_1) {
             throw new SqlException(ErrorCode.FK_NO_UNIQUE_INDEX_PARENT, foreignKey.name(), parent.getName());
         }
     }
@@ -129,10 +124,8 @@ public final class ForeignKeyRules {
         return table.getColumns().get(table.findColumnPosition(name));
     }
 
-    /** The collation migration expects equal collations, so a table that awaits it has no such column. */
-    private static boolean isPlainText(Table table, SqlType type) {
-        return table.getDefinition().collationVersion() != CollationVersion.VERSION_1
-                && type.isString()
+    private static boolean isPlainText(SqlType type) {
+        return type.isString()
                 && !type.hasMembers()
                 && type.collation() != Collation.BINARY
                 && !type.collation().belongsToType();
@@ -140,11 +133,6 @@ public final class ForeignKeyRules {
 
     /** A value of either type must be a valid key value of the other. */
     private static boolean areCompatible(SqlType child, SqlType parent) {
-        if (child.collation() != parent.collation()
-                && child.collation().getId() == parent.collation().getId()) {
-            throw SqlException.unsupported("a foreign key on text while only one of its tables awaits its collation"
-                    + " migration; see performance_schema.blipdb_schema_changes");
-        }
         if (child.isString() && parent.isString() && !child.hasMembers() && !parent.hasMembers()) {
             return child.collation() == parent.collation();
         }

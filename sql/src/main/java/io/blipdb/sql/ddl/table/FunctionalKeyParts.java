@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
@@ -13,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the hidden generated columns that functional key parts index. */
-final class FunctionalKeyParts {
+public final class FunctionalKeyParts {
     private FunctionalKeyParts() {}
 
     /**
@@ -46,6 +48,12 @@ final class FunctionalKeyParts {
                 }
             }
         }
+    }
+
+    /** Returns the hidden {@code column} with the type of its expression, unless its own type holds all such values. */
+    public static Column widenColumn(Column column, List<Column> columns) {
+        SqlType type = deriveType(requireNonNull(column.source().expression()), columns);
+        return StorageAssignment.isStoredAlike(type, column.type()) ? column : column.withType(type, true);
     }
 
     /** Column names are case-insensitive, but the string literals in an expression are not. */

@@ -42,7 +42,7 @@ public final class InPlaceChanges {
                                 newType.collation().compare(oldMembers.get(index), newMembers.get(index)) == 0);
     }
 
-    private static long getByteLength(SqlType type) {
+    static long getByteLength(SqlType type) {
         return type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter();
     }
 }

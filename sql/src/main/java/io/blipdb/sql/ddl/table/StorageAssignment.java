@@ -21,6 +21,7 @@ final class StorageAssignment {
     private final List<Column> columns;
     private final List<Index> indexes;
     private final IntSupplier idAllocator;
+    private final boolean forcesCopy;
 
     /** The properties that determine the bytes of an index's entries. */
     private record EntryFormat(boolean primary, boolean unique, List<PartFormat> parts) {
@@ -35,7 +36,13 @@ final class StorageAssignment {
 
     private record PartFormat(int slot, int prefixLength, boolean descending) {}
 
-    StorageAssignment(@Nullable Table source, List<Column> columns, List<Index> indexes, IntSupplier idAllocator) {
+    StorageAssignment(
+            @Nullable Table source,
+            List<Column> columns,
+            List<Index> indexes,
+            IntSupplier idAllocator,
+            boolean forcesCopy) {
+        this.forcesCopy = forcesCopy;
         this.source = source;
         this.columns = columns;
         this.indexes = indexes;
@@ -44,7 +51,7 @@ final class StorageAssignment {
 
     List<Index> assignKeyspaces() {
         ListMultimap<EntryFormat, Index> predecessors = ArrayListMultimap.create();
-        boolean keepsKeyspaces = source != null && !needsRebuild(source);
+        boolean keepsKeyspaces = source != null && !forcesCopy && !needsRebuild(source);
         if (source != null) {
             source.getIndexes().forEach(index -> predecessors.put(EntryFormat.of(index, source.getColumns()), index));
         }

@@ -6,7 +6,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.binder.table.ExpressionRules;
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.CollationVersion;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.DeclaredStorage;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -14,6 +16,7 @@ import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.PartitionScheme;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.RulesVersion;
 import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
@@ -30,7 +33,6 @@ import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
 import io.blipdb.sql.parser.tree.TableElement.IndexDefinition;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.CollationVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +53,11 @@ public final class TableDraft {
     private final Set<String> explicitlyNullableColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private QualifiedName name;
     private Collation collation;
-    private CollationVersion collationVersion = CollationVersion.VERSION_2;
     private String comment = "";
     private DeclaredStorage declaredStorage = DeclaredStorage.DEFAULT;
     private int nextSlot;
     private boolean resetsAutoIncrement;
-    private boolean keepsColumnRules;
+    private boolean forcesCopy;
 
     public TableDraft(QualifiedName name, Collation collation) {
         this.name = name;
@@ -71,7 +72,6 @@ public final class TableDraft {
                 .forEach(index -> draft.constraints.indexes.add(IndexDraft.of(index, table.getColumns())));
         draft.constraints.foreignKeys.addAll(definition.foreignKeys());
         draft.constraints.checks.addAll(definition.checks());
-        draft.collationVersion = definition.collationVersion();
         draft.comment = definition.comment();
         draft.declaredStorage = definition.declaredStorage();
         draft.nextSlot = definition.nextSlot();
@@ -98,16 +98,13 @@ public final class TableDraft {
     public static TableDraft copyOf(Table table, QualifiedName name, boolean keepsCheckNames) {
         TableDraft draft = of(table);
         draft.name = name;
-        draft.collationVersion = CollationVersion.VERSION_2;
         draft.constraints.prepareCopy(name.name(), keepsCheckNames);
         return draft;
     }
 
-    /** Returns the draft of {@code TRUNCATE table}. Its generated columns keep their rules, for their foreign keys. */
-    public static TableDraft ofTruncated(Table table) {
-        TableDraft draft = of(table);
-        draft.keepsColumnRules = true;
-        return draft;
+    /** Gives the table new keyspaces even if its stored data stays valid. */
+    public void forceCopy() {
+        forcesCopy = true;
     }
 
     public void setName(QualifiedName newName) {
@@ -158,32 +155,24 @@ public final class TableDraft {
         }
     }
 
-    /** Returns a validated table that no node of an earlier release writes. */
-    public Table build(@Nullable Table source, IntSupplier idAllocator) {
-        return build(source, idAllocator, true);
-    }
-
     /**
      * Returns the validated table.
      *
      * @param source the table being altered, whose keyspaces are kept where their contents stay valid, or null
-     * @param hasCurrentRules whether all writers know the rules of cluster version 4 for generated columns
      */
-    public Table build(@Nullable Table source, IntSupplier idAllocator, boolean hasCurrentRules) {
+    public Table build(@Nullable Table source, IntSupplier idAllocator) {
         Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
         checkColumns();
         columns.replaceAll(column -> ColumnFactory.qualifySequence(column, name.database()));
         FunctionalKeyParts.addColumns(this, source);
         completePrimaryKey(source);
-        columns.replaceAll(column -> column.atCollationVersion(collationVersion));
         if (source != null) {
             columns.replaceAll(column -> StorageAssignment.assignMissingValue(source, column));
         }
-        assignRules(source, hasCurrentRules);
         List<Index> indexes = IndexRules.resolveIndexes(constraints.indexes, columns);
         constraints.renameColumns(column -> columns.get(Identifiers.findByName(columns, Column::name, column))
                 .name());
-        StorageAssignment storage = new StorageAssignment(source, columns, indexes, idAllocator);
+        StorageAssignment storage = new StorageAssignment(source, columns, indexes, idAllocator, forcesCopy);
         Table table = new Table(new TableDefinition(
                 name,
                 columns,
@@ -198,9 +187,13 @@ public final class TableDraft {
                         ? Instant.now().getEpochSecond()
                         : source.getDefinition().creationEpochSecond(),
                 null,
-                collationVersion,
+                source == null
+                        ? CollationVersion.VERSION_2
+                        : source.getDefinition().collationVersion(),
                 null,
-                source == null || Boolean.TRUE.equals(source.getDefinition().hasCurrentCaseMapping()),
+                source == null || !OutdatedValues.awaitsMigration(source)
+                        ? RulesVersion.CURRENT
+                        : source.getDefinition().rulesVersion(),
                 declaredStorage));
         table.getChecks().stream()
                 .filter(CheckConstraint::isDeclared)
@@ -232,19 +225,6 @@ public final class TableDraft {
 
     private void addColumn(Column column) {
         columns.add(column.withSlot(allocateSlot(), null));
-    }
-
-    /** A generated column that keeps its stored values also keeps the rules that computed them. */
-    private void assignRules(@Nullable Table source, boolean hasCurrentRules) {
-        ColumnChanges changes = source == null ? null : new ColumnChanges(source, List.copyOf(columns));
-        columns.replaceAll(column -> {
-            if (!column.isGenerated() || (keepsColumnRules && !column.isHidden())) {
-                return column;
-            }
-            Column oldColumn = changes == null ? null : changes.findUnchangedColumn(column);
-            return column.withSource(column.source()
-                    .withCurrentRules(oldColumn == null ? hasCurrentRules : !oldColumn.usesVersion3Rules()));
-        });
     }
 
     private void checkColumns() {

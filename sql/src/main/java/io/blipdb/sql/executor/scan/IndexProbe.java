@@ -5,8 +5,6 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.ComparisonOperands;
-import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
@@ -78,17 +76,11 @@ public final class IndexProbe {
                 comparisonType.isNumeric() && (comparisonType.kind() != TypeKind.DOUBLE || columnType.length() <= 15);
             case DATE -> comparisonType.kind() == TypeKind.DATE || comparisonType.kind() == TypeKind.DATETIME;
             case STRING ->
-                (comparisonType.collation() == columnType.collation()
-                                || (isEquality && isSuccessor(comparisonType.collation(), columnType.collation())))
+                comparisonType.collation() == columnType.collation()
                         && (!columnType.hasMembers() || (isEquality && columnType.kind() == TypeKind.ENUM));
             default -> comparisonType.family() == columnType.family();
         };
         return followsIndexOrder ? new IndexProbe(column, operand, comparisonType) : null;
-    }
-
-    /** A join of a migrated table with one that still awaits its migration must not become a full scan. */
-    private static boolean isSuccessor(Collation comparisonCollation, Collation columnCollation) {
-        return comparisonCollation == columnCollation.atVersion(CollationVersion.VERSION_2);
     }
 
     /** Returns the probe for a {@link PointCondition} of a session whose time zone {@code hasOffsetTransitions}. */

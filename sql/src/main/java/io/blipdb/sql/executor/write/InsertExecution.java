@@ -95,10 +95,6 @@ final class InsertExecution {
             }
             context.getTransaction().rollbackTo(savepoint);
             StoredRow existing = writer.lockConflictingRow(conflict, context);
-            if (!conflict.holdsAfterMigration(row, existing.values())) {
-                // MySQL would keep both rows. The old key has room for only one, and the existing one must not be lost.
-                throw conflict.createError(writer.getTable(), row, context.getStatement());
-            }
             if (update != null) {
                 updateDuplicate(update, existing, row, rows.origin());
                 return;

@@ -19,6 +19,7 @@ import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.json.JsonPath;
 import io.blipdb.sql.type.json.JsonReader;
@@ -127,7 +128,7 @@ public final class JsonInspection {
                 return (matches.isEmpty() ? onEmpty : onError).evaluate(row, context);
             }
             try {
-                if (type.hasDate() && !isPlainDate(matches.getFirst())) {
+                if (type.hasDate() && !isDateText(matches.getFirst(), type)) {
                     throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, type.kind(), call.name());
                 }
                 return assigner.assignJsonScalar(matches.getFirst(), new StrictEvaluationContext(context));
@@ -140,10 +141,12 @@ public final class JsonInspection {
         });
     }
 
-    /** JSON_VALUE reads neither a number nor an ISO 8601 timestamp as a date. */
-    private static boolean isPlainDate(JsonValue value) {
+    /** JSON_VALUE reads no number as a date, and an ISO 8601 timestamp with delimiters only as a DATE. */
+    private static boolean isDateText(JsonValue value, SqlType type) {
         return value == JsonValue.Literal.NULL
-                || (value instanceof JsonValue.Text text && !text.value().contains("T"));
+                || (value instanceof JsonValue.Text text
+                        && (type.kind() == TypeKind.DATE
+                                || !(text.value().contains("T") && text.value().contains("-"))));
     }
 
     private static boolean isValidText(String text, Call call, EvaluationContext context) {

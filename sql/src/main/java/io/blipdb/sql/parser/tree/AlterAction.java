@@ -68,6 +68,9 @@ public sealed interface AlterAction {
     record Conditional(ObjectKind kind, String name, boolean mustExist, List<AlterAction> actions)
             implements AlterAction {}
 
+    /** FORCE. */
+    record Force() implements AlterAction {}
+
     /** LOCK=SHARED or LOCK=EXCLUSIVE. */
     record RequireLock(boolean exclusive) implements AlterAction {}
 

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexLayout;
@@ -165,6 +166,7 @@ public final class StoredRelation implements Relation {
     void addDeterminedColumns(BitSet columnPositions, IntPredicate isNullRejected) {
         for (Index index : table.getIndexes()) {
             if (index.unique()
+                    && !OutdatedValues.mayHaveDuplicates(table, index)
                     && index.getColumnPositions().stream()
                             .allMatch(position -> columnPositions.get(position)
                                     && (!table.getColumns().get(position).nullable()
@@ -194,7 +196,8 @@ public final class StoredRelation implements Relation {
 
     /** Returns whether the column in {@code slot} alone is the primary key. */
     public boolean isPrimaryKey(int slot) {
-        return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset));
+        return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset))
+                && !OutdatedValues.mayHaveDuplicates(table, table.getPrimaryIndex());
     }
 
     IndexSelector createSelector() {

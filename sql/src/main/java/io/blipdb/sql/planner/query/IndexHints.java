@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
@@ -31,6 +32,7 @@ final class IndexHints {
         boolean allowsAny = hints.stream().allMatch(hint -> hint.kind() == TableReference.IndexHintKind.IGNORE);
         return visible.stream()
                 .filter(index -> (allowsAny || requested.contains(index)) && !ignored.contains(index))
+                .filter(index -> !OutdatedValues.hasOutdatedKeys(table, index.getIndex()))
                 .toList();
     }
 }

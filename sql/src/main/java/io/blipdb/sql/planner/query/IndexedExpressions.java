@@ -49,7 +49,6 @@ record IndexedExpressions(BlockScope scope) {
                         node,
                         operand -> operand instanceof ExpressionNode.ColumnReference && !isColumnOf(operand, source))
                 && !OutdatedValues.mayBeOutdated(column, requireNonNull(source.getTable()))
-                && !OutdatedValues.mayDifferFromQuery(column, requireNonNull(source.getTable()))
                 && !SessionDependencies.dependsOnTimeZone(column, requireNonNull(source.getTable()))
                 && SessionDependencies.findSettings(column).isEmpty()
                 && !ExpressionNodes.containsMatch(node, new JsonTextOperands(scope)::nestsJsonText)

@@ -40,7 +40,6 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.planner.optimizer.UpdatableView;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -294,10 +293,6 @@ public final class RowSourcePlanner {
                                 .dependencies()
                         & Dependencies.VOLATILE)
                 != 0;
-        List<MigratedConditionCheck.Condition> migratedConditions = new ArrayList<>();
-        if (where != null) {
-            MigratedConditionCheck.addConditions(where, scope, migratedConditions);
-        }
         scope.setClause(Clause.ORDER_BY);
         List<SortKey> order = orderBy.stream()
                 .map(item -> new SortKey(scope.bindExpression(item.expression()), item.descending()))
@@ -313,9 +308,6 @@ public final class RowSourcePlanner {
         Relation rows = new QueryBlock(
                 state, block, from.getJoins(), null, List.of(), List.of(), List.of(), null, false, order, rowLimit);
         RowSource source = rows.planAccess(List.of()).buildSource();
-        if (!migratedConditions.isEmpty()) {
-            source = new MigratedConditionCheck(source, migratedConditions);
-        }
         boolean isSafe = limit != null
                 || targets.stream()
                         .allMatch(target ->

@@ -9,18 +9,20 @@ import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.convert.ColumnAssigner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /**
  * Virtual columns are stored. One is computed again when it is read if its value depends on the reader's time zone, or
- * if an earlier release may have stored another.
+ * if an earlier release may have stored another. The stored value remains readable if this release refuses its expression.
  */
 final class VirtualColumns {
     private VirtualColumns() {}
@@ -33,7 +35,9 @@ final class VirtualColumns {
         Column definition = table.getColumns().get(column.position());
         return definition.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
                 && (SessionDependencies.dependsOnTimeZone(definition, table)
-                        || OutdatedValues.mayBeOutdated(definition, table));
+                        || OutdatedValues.mayBeOutdated(definition, table))
+                && (!OutdatedValues.awaitsMigration(table)
+                        || OutdatedValues.findBindingError(definition, table) == null);
     }
 
     /** Binds the expression of {@code column}, with {@code columnBinder} for the columns that it reads. */
@@ -50,13 +54,27 @@ final class VirtualColumns {
         keyColumn.markRead();
         Expression key = keyColumn.toValue();
         ColumnAssigner assigner = new ColumnAssigner(definition.name(), definition.type());
+        List<Expression> operands = new ArrayList<>(List.of(key, value));
+        boolean isOutdated = OutdatedValues.mayBeOutdated(definition, table);
+        Expression stored = column.toValue();
+        if (isOutdated) {
+            column.markRead();
+            operands.add(stored);
+        }
         return Derivation.of(definition.type())
-                .withNullable(column.toValue().nullable())
+                .withNullable(stored.nullable())
                 .withCoercibility(Coercibility.IMPLICIT)
-                .build(
-                        List.of(key, value),
-                        (row, context) -> key.evaluate(row, context) == null
+                .build(operands, (row, context) -> {
+                    try {
+                        return key.evaluate(row, context) == null
                                 ? null
-                                : assigner.assign(value.evaluate(row, context), value.type(), 1, context));
+                                : assigner.assign(value.evaluate(row, context), value.type(), 1, context);
+                    } catch (SqlException error) {
+                        if (isOutdated && !error.isTransient()) {
+                            return stored.evaluate(row, context);
+                        }
+                        throw error;
+                    }
+                });
     }
 }

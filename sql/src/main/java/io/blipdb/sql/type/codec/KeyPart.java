@@ -20,10 +20,7 @@ public record KeyPart(SqlType type, boolean descending, int prefixLength) {
         return prefixLength == 0
                 && switch (type.kind()) {
                     case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT, DECIMAL, DATE, DATETIME -> true;
-                    // The index of a superseded collation also serves equalities under its successor.
-                    case VARCHAR, ENUM ->
-                        type.collation().getCharacterSet() == CharacterSet.UTF8MB4
-                                && !type.collation().isSuperseded();
+                    case VARCHAR, ENUM -> type.collation().getCharacterSet() == CharacterSet.UTF8MB4;
                     default -> false;
                 };
     }

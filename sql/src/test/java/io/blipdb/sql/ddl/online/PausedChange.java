@@ -62,6 +62,7 @@ final class PausedChange {
                     null,
                     clusterId,
                     null,
+                    null,
                     null);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")

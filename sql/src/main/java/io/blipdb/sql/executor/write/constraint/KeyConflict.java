@@ -8,13 +8,9 @@ import io.blipdb.sql.catalog.IndexPart;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.codec.KeyPart;
-import io.blipdb.sql.type.codec.KeyWriter;
 import io.blipdb.sql.type.convert.TextFormat;
-import java.util.Arrays;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,26 +27,6 @@ public record KeyConflict(IndexLayout index, byte[] key) {
                 ErrorCode.DUP_ENTRY,
                 Ascii.truncate(entry, MAX_ENTRY_LENGTH, ""),
                 table.getName() + '.' + index.getIndex().name());
-    }
-
-    /** Returns whether {@code row} and {@code existingRow} also conflict once their table has MySQL's collations. */
-    public boolean holdsAfterMigration(@Nullable Object[] row, @Nullable Object[] existingRow) {
-        for (int partIndex = 0; partIndex < index.getKeyParts().size(); partIndex++) {
-            KeyPart part = index.getKeyParts().get(partIndex);
-            int position = index.getIndex().parts().get(partIndex).columnPosition();
-            if (part.type().collation().isSuperseded()
-                    && !Arrays.equals(
-                            encodeMigrated(part, row[position]), encodeMigrated(part, existingRow[position]))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static byte[] encodeMigrated(KeyPart part, @Nullable Object value) {
-        var migrated =
-                new KeyPart(part.type().atCollationVersion(CollationVersion.VERSION_2), false, part.prefixLength());
-        return new KeyWriter().writeValue(migrated, value).toByteArray();
     }
 
     private static String formatPart(Table table, IndexPart part, @Nullable Object[] row, ConversionContext context) {

@@ -7,6 +7,7 @@ import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -55,7 +56,8 @@ public final class RowRules {
                 .toList();
         for (ColumnWriter writer : generatedColumns) {
             Column column = writer.getColumn();
-            if (OutdatedValues.isKeptByUpdate(column, table)) {
+            if (column.source().kind() == ValueSource.Kind.GENERATED_STORED
+                    && OutdatedValues.isUnverified(column, table)) {
                 earlierOperandPositions.put(
                         writer,
                         TableExpressions.findColumnNames(
@@ -78,7 +80,9 @@ public final class RowRules {
 
     private static BoundCheck bindCheck(CheckConstraint check, Table table) {
         return new BoundCheck(
-                TableExpressions.bindText(check.expression(), table.getColumns()), false, check::createViolation);
+                TableExpressions.bindOrDeferError(check.expression(), table.getColumns()),
+                false,
+                check::createViolation);
     }
 
     /** Makes rows satisfy the {@code condition} of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */

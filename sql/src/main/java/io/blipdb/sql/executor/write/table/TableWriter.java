@@ -36,6 +36,7 @@ public final class TableWriter {
     private final List<ParentCheck> parentChecks;
     private final List<ChildAction> childActions;
     private final @Nullable RowChangeListener listener;
+    private final @Nullable MigrationGate migrationGate;
 
     TableWriter(Table table, WriterPlanningContext context, TableWriters writers) {
         this.table = table;
@@ -56,6 +57,7 @@ public final class TableWriter {
                 .map(foreignKey -> new ChildAction(foreignKey, writers))
                 .toList();
         this.listener = context.createRowChangeListener(table);
+        this.migrationGate = MigrationGate.findGate(table, context);
     }
 
     public Table getTable() {
@@ -90,6 +92,9 @@ public final class TableWriter {
 
     /** Makes the commit fail if the table's definition changes first. Call it before a statement's first write. */
     public void requireCurrentSchema(WriteContext context) {
+        if (migrationGate != null) {
+            throw migrationGate.awaitMigration(context.getStatement());
+        }
         if (isPublished) {
             context.getTransaction().requireUnchanged(table.getDescriptorKey());
         }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write.table;
 
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** The part of a statement's planning context that the creation of a {@link TableWriter} depends on. */
 public interface WriterPlanningContext {
     Catalog getCatalog();
+
+    TransactionManager getTransactionManager();
 
     /** Records a privilege that the session checks before each execution of the plan. */
     void requirePrivilege(RequiredPrivilege privilege);

@@ -1,0 +1,250 @@
+package io.blipdb.sql.ddl.online;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.catalog.RulesVersion;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The verification of the generated values and checks of earlier releases. */
+class ValueMigrationTest {
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection client = database.connect();
+    private final EarlierTables tables = new EarlierTables(database);
+
+    @Test
+    void tableWithoutExpressionsNeedsNoMigration() {
+        client.execute("CREATE TABLE t (name VARCHAR(9) PRIMARY KEY, at TIMESTAMP DEFAULT CURRENT_TIMESTAMP)");
+
+        tables.rewriteTables(RulesVersion.RELEASE_0_2, record -> record);
+
+        assertThat(tables.listUnmigrated()).isEmpty();
+        assertThat(tables.startNextChange()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DECIMAL(12, 2) AS (price * quantity + 1) STORED",
+                "INT AS (price > quantity AND email LIKE '%.org' AND day < '2030-01-01')",
+                "VARCHAR(40) AS (LOWER(TRIM(email))) STORED",
+                "VARCHAR(40) AS (details->>'$.code')",
+                "INT AS (details->'$.row') STORED",
+                "VARCHAR(40) AS (CAST(details->>'$.code' AS CHAR(20)) COLLATE utf8mb4_bin)",
+                "DATE AS (details->>'$.day')",
+                "INT AS (JSON_VALUE(details, '$.row' RETURNING SIGNED))",
+                "INT AS (IF(email IS NULL, NULL, quantity))",
+                "VARCHAR(60) AS (CASE quantity WHEN 0 THEN NULL ELSE CONCAT(email, '-', quantity) END)",
+                "DATE AS (day + INTERVAL quantity DAY)",
+                "BINARY(16) AS (UNHEX(MD5(email))) STORED"
+            })
+    void ordinaryColumnStaysInUseWhileItIsVerified(String definition) {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(6, 2), quantity INT CHECK (quantity > 0), email VARCHAR(40),
+                    day DATE, details JSON, derived %s, UNIQUE KEY by_derived (derived))""".formatted(definition));
+        String insert = """
+                INSERT INTO t (id, price, quantity, email, day, details)
+                VALUES (%d, 2.5, 2, 'Ann@example.org', '2027-01-02', '{"code": "x", "row": 7, "day": "2027-01-02"}')""";
+        client.execute(insert.formatted(1));
+        tables.rewriteTables(RulesVersion.RELEASE_0_3, record -> record);
+        Table before = tables.getTable("t");
+        client.execute("SET innodb_lock_wait_timeout = 1");
+
+        tables.startNextChange().orElseThrow();
+
+        assertThat(client.getErrorNumber(insert.formatted(2))).isEqualTo(1062);
+        client.execute("UPDATE t SET id = 3");
+        assertThat(client.queryRow("EXPLAIN SELECT id FROM t FORCE INDEX (by_derived) WHERE derived IS NULL"))
+                .contains("by_derived");
+        tables.migrateAll();
+        assertThat(tables.listUnmigrated()).isEmpty();
+        assertThat(tables.getTable("t").getIndexes()).isEqualTo(before.getIndexes());
+    }
+
+    @Test
+    void valuesOfOtherSqlModesAndTimeZonesAreAccepted() {
+        client.execute("""
+                CREATE TABLE t (note VARCHAR(20), at TIMESTAMP, n TINYINT AS (note) STORED NOT NULL, day DATE AS (note) STORED,
+                    short CHAR(2) AS (note), local_hour INT AS (HOUR(at)) STORED, CHECK (HOUR(at) = 12));
+                SET time_zone = '+05:00';
+                INSERT IGNORE INTO t (note, at) VALUES ('999x', '2027-01-01 12:00:00'), ('2027-00-01', NULL), (NULL, NULL);
+                SET sql_mode = '';
+                INSERT INTO t (note) VALUES ('2027-00-01'), ('0000-00-00')""");
+        List<String> rows = client.query("SELECT * FROM t");
+        tables.rewriteTables(RulesVersion.RELEASE_0_2, record -> record);
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).isEmpty();
+        assertThat(client.query("SELECT * FROM t")).isEqualTo(rows);
+    }
+
+    @Test
+    void otherStoredValueIsKeptUntilForceComputesIt() {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9), n INT, folded VARCHAR(9) AS (TRIM(name)) STORED);
+                INSERT INTO t (id, name) VALUES (1, 'A'), (2, 'B')""");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "TRIM", "LOWER");
+
+        tables.migrateAll();
+        client.execute("UPDATE t SET n = 1; UPDATE t SET name = 'C' WHERE id = 2; ALTER TABLE t MODIFY n VARCHAR(9)");
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).singleElement().asString().contains("'folded'", "FORCE");
+        assertThat(client.query("SELECT folded FROM t")).containsExactly("A", "c");
+        client.execute("ALTER TABLE t FORCE");
+        tables.migrateAll();
+        assertThat(tables.listUnmigrated()).isEmpty();
+        assertThat(client.query("SELECT folded FROM t")).containsExactly("a", "c");
+    }
+
+    @Test
+    void uniqueKeyOnOtherStoredValuesAdmitsNoDuplicate() {
+        client.execute("""
+                CREATE TABLE t (n INT, label INT AS (n + 10) STORED, note TEXT, UNIQUE KEY by_label (label));
+                INSERT INTO t (n) VALUES (1), (2)""");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n + 10", "n DIV 9");
+        tables.migrateAll();
+
+        assertThat(client.getErrorNumber("INSERT INTO t (n) VALUES (1)")).isEqualTo(1235);
+        assertThat(client.getErrorNumber("ALTER TABLE t FORCE")).isEqualTo(1062);
+        client.execute("ALTER TABLE t DROP note; SET innodb_lock_wait_timeout = 1");
+        assertThat(client.getErrorNumber("INSERT INTO t (n) VALUES (1)")).isIn(1205, 1235);
+        assertThat(client.query("SELECT label FROM t ORDER BY n")).containsExactly("11", "12");
+
+        client.execute(
+                "ALTER TABLE t DROP KEY by_label; DELETE FROM t WHERE n = 2; ALTER TABLE t ADD UNIQUE (label), FORCE");
+        tables.migrateAll();
+        assertThat(client.getErrorNumber("INSERT INTO t (n) VALUES (1)")).isEqualTo(1062);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STORED", "VIRTUAL"})
+    void valueOfAForeignKeyIsNeverReplaced(String storage) {
+        client.execute("""
+                CREATE TABLE t (n INT, label INT AS (n + 10) %s UNIQUE);
+                CREATE TABLE child (label INT, CONSTRAINT link FOREIGN KEY (label) REFERENCES t (label));
+                INSERT INTO t (n) VALUES (1);
+                INSERT INTO child VALUES (11)""".formatted(storage));
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n + 10", "n + 20");
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated())
+                .singleElement()
+                .asString()
+                .startsWith("t: ")
+                .doesNotContain("QUEUED");
+        assertThat(client.getErrorNumber("ALTER TABLE t FORCE")).isEqualTo(1451);
+        assertThat(client.getErrorNumber("INSERT INTO child VALUES (11)")).isEqualTo(1235);
+    }
+
+    @Test
+    void virtualValuesAreComputedOnReadAndThenRebuilt() {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, n INT, root INT AS (FLOOR(EXP(n))), KEY by_root (root),
+                    KEY by_expression ((CAST(EXP(n + 5) AS SIGNED))));
+                INSERT INTO t (id, n) VALUES (1, 4)""");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "EXP", "SQRT");
+        List<String> queries = List.of(
+                "SELECT id FROM t FORCE INDEX (by_root) WHERE root = 2",
+                "SELECT id FROM t FORCE INDEX (by_expression) WHERE CAST(SQRT(n + 5) AS SIGNED) = 3");
+        assertThat(queries).allMatch(query -> client.query(query).equals(List.of("1")));
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).isEmpty();
+        assertThat(queries).allMatch(query -> client.query(query).equals(List.of("1")));
+        assertThat(queries)
+                .allMatch(query -> client.queryRow("EXPLAIN " + query).contains("by_"));
+        assertThat(client.queryRow("CHECK TABLE t")).endsWith("OK");
+    }
+
+    @Test
+    void rowThatFailsACheckIsReportedAndCanBeCorrected() {
+        client.execute("CREATE TABLE t (n INT, CONSTRAINT small CHECK (n < 100)); INSERT INTO t VALUES (50)");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n < 100", "n < 10");
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).singleElement().asString().contains("'small'");
+        client.execute("UPDATE t SET n = 5; ALTER TABLE t FORCE");
+        tables.migrateAll();
+        assertThat(tables.listUnmigrated()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            crc BIGINT AS (CRC32(CONCAT(name, TIMESTAMP '2026-01-02 03:04:05+00:00'))) | DROP crc
+            crc BIGINT AS (CRC32(CONCAT(name, TIMESTAMP '2026-01-02 03:04:05+00:00'))) STORED | MODIFY crc BIGINT
+            crc BIGINT DEFAULT (CRC32(CONCAT(name, TIMESTAMP '2026-01-02 03:04:05+00:00'))) | ALTER crc SET DEFAULT 0
+            crc BIGINT, KEY by_crc ((CRC32(CONCAT(name, TIMESTAMP '2026-01-02 03:04:05+00:00')))) | DROP KEY by_crc
+            crc BIGINT, CONSTRAINT known CHECK (CRC32(CONCAT(name, TIMESTAMP '2026-01-02 03:04:05+00:00')) > 0) | DROP CHECK known""")
+    void tableWithARefusedExpressionIsReadableUntilThatIsReplaced(String elements, String repair) {
+        client.execute(
+                "CREATE TABLE t (name VARCHAR(9), %s); INSERT INTO t (name) VALUES ('a'), ('b')".formatted(elements));
+        List<String> rows = client.query("SELECT * FROM t");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "+00:00", "-00:00");
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).singleElement().asString().contains("-00:00");
+        assertThat(client.query("SELECT * FROM t WHERE name <> ''")).isEqualTo(rows);
+        assertThat(client.queryRow("SHOW CREATE TABLE t")).contains("-00:00");
+        assertThat(client.getErrorNumber("INSERT INTO t (name) VALUES ('c')")).isEqualTo(1525);
+        client.execute("DELETE FROM t WHERE name = 'b'");
+        client.execute("ALTER TABLE t " + repair);
+        tables.migrateAll();
+        assertThat(tables.listUnmigrated()).isEmpty();
+        client.execute("INSERT INTO t (name) VALUES ('c')");
+    }
+
+    @Test
+    void updateCannotMoveAnotherStoredValueBehindTheVerification() {
+        client.execute(
+                "CREATE TABLE t (id INT PRIMARY KEY, n INT, label INT AS (n + 10) STORED); INSERT INTO t (id, n) VALUES (9, 1)");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n + 10", "n + 20");
+        tables.startNextChange().orElseThrow();
+
+        assertThat(client.getErrorNumber("UPDATE t SET id = 1")).isEqualTo(1707);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE t ADD note TEXT", "ALTER TABLE t ADD KEY (n)", "RENAME TABLE parent TO owner"})
+    void verificationDoesNotDelayOtherDefinitions(String statement) {
+        client.execute("""
+                CREATE TABLE parent (id INT PRIMARY KEY);
+                CREATE TABLE t (id INT, n INT, CONSTRAINT small CHECK (n < 100), FOREIGN KEY (id) REFERENCES parent (id));
+                INSERT INTO t (n) VALUES (50);
+                SET lock_wait_timeout = 1""");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n < 100", "n < 10");
+        tables.startNextChange().orElseThrow();
+
+        client.execute(statement);
+
+        tables.migrateAll();
+        assertThat(tables.listUnmigrated()).singleElement().asString().contains("'small'");
+    }
+
+    @Test
+    void virtualColumnThatFailsForARowKeepsItsStoredValue() {
+        client.execute(
+                "CREATE TABLE t (name VARCHAR(9), crc BIGINT AS (CRC32(CONCAT(name, 0x41)))); INSERT INTO t (name) VALUES ('a')");
+        List<String> rows = client.query("SELECT * FROM t");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_1, "0x41", "0xFF");
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).singleElement().asString().contains("0xFF");
+        assertThat(client.query("SELECT * FROM t")).isEqualTo(rows);
+    }
+}

@@ -1,0 +1,61 @@
+package io.blipdb.testkit.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares with MySQL what ALTER TABLE does to the values of existing rows. */
+class AlterTableComparisonTest {
+    private static final String ZONED_SALE = """
+            CREATE TABLE sale (id INT PRIMARY KEY, price INT, note VARCHAR(9), sold_at TIMESTAMP,
+                sold_on DATE AS (DATE(sold_at)) STORED);
+            SET time_zone = '+00:00';
+            INSERT INTO sale (id, price, sold_at) VALUES (1, 1, '2024-01-01 20:00:00');
+            """;
+
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        servers = new ServerComparison(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MODIFY price BIGINT",
+                "MODIFY note VARCHAR(200)",
+                "ALGORITHM=COPY",
+                "ADD CHECK (price > 0)",
+                "ADD total INT AS (price * 2) STORED",
+                "ADD FOREIGN KEY (price) REFERENCES sale (id)",
+                "DROP PRIMARY KEY"
+            })
+    void tableCopyRefusesToKeepAValueOfAnotherTimeZone(String action) throws Exception {
+        String copy = "ALTER TABLE sale " + action + ";\nSELECT sold_on FROM sale";
+        servers.assertSameResult(ZONED_SALE + copy);
+        servers.assertSameResult(ZONED_SALE + """
+                SET time_zone = '+09:00';
+                ALTER TABLE sale MODIFY note VARCHAR(20), MODIFY price INT NOT NULL, ADD KEY (price), FORCE;
+                SELECT sold_on FROM sale""");
+
+        assertThat(servers.executeOnNode(ZONED_SALE + "SET time_zone = '+09:00';\nALTER TABLE sale " + action))
+                .isEqualTo("error 1235");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE", "DATETIME", "TIMESTAMP"})
+    void alterTableRefusesADateAsAYear(String type) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (sold_on %s);
+                INSERT INTO sale VALUES ('2027-01-02');
+                ALTER TABLE sale MODIFY sold_on YEAR""".formatted(type));
+    }
+}
