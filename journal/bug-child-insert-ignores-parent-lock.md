@@ -1,4 +1,4 @@
-# The insert of a child ignores a lock on its parent (narrowed)
+# The insert of a child ignores a lock on its parent
 
 **Found by** an independent test of the core.
 
@@ -29,3 +29,7 @@ An independent test showed that the exception also follows an `INSERT IGNORE` of
 **Cost.** As in MySQL, the insert waits for an open `UPDATE` of its parent, unless that is a guarded delta, and two transactions that insert a child and then lock its parent deadlock.
 A request has one more lock for each parent, but there is no further round.
 As in MySQL, an `UPDATE` of a parent waits for uncommitted children, and can deadlock with their writers over other rows. After an update lock it needs a further round.
+
+**Closed** in 0.4.0. The writer of a child and its parent takes the parent lock at its next uncertified read of a child table (`DeferredParentLocks`), so the count waits and a plain sale pays nothing.
+Alone, that would deadlock two sales that count, as in MySQL. The lock therefore [passes](counter-reservations.md) the reference of a writer that waits for the same row, which commits later and counts both.
+The same rule made the exception after `INSERT IGNORE` unnecessary.

@@ -17,3 +17,5 @@ so that simultaneous imports do not come to lock whole indexes.
 
 **Cost.** A round through the log for each 10,000 keys, which every node holds until the transaction ends. One statement can now half fill the table,
 as an import in several statements could. Speed was not measured.
+
+**Class.** An error, since certification fails one of the two transactions and no committed answer is wrong.

@@ -11,3 +11,6 @@ That happened 14 times for 1,666 jobs, without faults. MySQL 8.4 lets it commit.
 [allowed write skew among locking reads](locks-in-the-log.md#what-failed).
 
 **Test.** An expected failure in `QueueWorkerLockTest`.
+
+**Closed** in 0.4.0. As in MySQL, what a locking read passes over at `READ COMMITTED` is current for its statement, and is not certified afterwards. That includes rejected rows,
+since a job that is reset fails a worker just like a new one. It gives up the absence of phantoms among locking reads at this level. An autocommit statement still certifies them. `ReadCommittedGapTest`.

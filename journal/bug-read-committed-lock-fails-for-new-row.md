@@ -14,3 +14,5 @@ which the [isolation levels](../docs/guarantees.md#isolation-levels) exclude, an
 **Test.** `QueueWorkerLockTest.skipLockedReturnsAJobThatWasAbsentAtAnEarlierRead`, and the expected failure `LockConflictKnownIssuesTest.readCommittedLocksARowThatWasAbsentAtAnEarlierRead`.
 
 **Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).
+
+**Closed** in 0.4.0. An absent key is [no longer certified](bug-queue-worker-fails-for-lower-insert.md) at this level. The loser of a get-or-create therefore gets 1062 instead of 1213.

@@ -1,4 +1,4 @@
-# A rejected row blocks an insert of its primary key (open)
+# A rejected row blocks an insert of its primary key
 
 **Found by** an independent test of [the fix of its insert lock](bug-rejected-row-takes-insert-lock.md). Release 0.2.0 has it too.
 
@@ -11,3 +11,6 @@ gets 1205. MySQL 8.4 does not wait.
 and the replay's error 1062 names another index. That is worse than the wait.
 
 **Test.** `LockConflictKnownIssuesTest.primaryKeyOfARejectedRowIsInsertedByAnotherTransaction`.
+
+**Closed** in 0.4.0. At `READ COMMITTED` the absent key of a rejected row is [no longer certified](bug-queue-worker-fails-for-lower-insert.md), which removed the reason for its lock.
+A first version did not wait for an uncommitted insert of that key, so an upsert updated the row of its other key; `InterleavingTest` found that. `UndoneInsertTest`.

@@ -1,4 +1,4 @@
-# ROLLBACK TO SAVEPOINT keeps insert locks (open)
+# ROLLBACK TO SAVEPOINT keeps insert locks
 
 **Found by** an independent test of the [insert locks](bug-read-committed-lock-misses-open-insert.md), before their release.
 
@@ -10,3 +10,6 @@
 [a rejected row](bug-rejected-row-blocks-insert.md). Its [reference lock](bug-child-insert-ignores-parent-lock.md) stays too.
 
 **Test.** `LockConflictKnownIssuesTest.parentIsDeletedAfterTheRollbackOfItsChildToASavepoint`.
+
+**Closed** in 0.4.0. The rollback releases the locks of the undone keys, and the references that only undone statements have made (`UndoneInserts`). Their reads become plain reads of the transaction's level.
+Dropping them at every level was rejected: the client has seen that the key was absent, so it would allow write skew at `SERIALIZABLE`. There the holder gets 1213 if another transaction commits that key. `UndoneInsertTest`.

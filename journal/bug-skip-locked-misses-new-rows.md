@@ -1,4 +1,4 @@
-# `SKIP LOCKED` misses rows that were committed after the snapshot (narrowed)
+# `SKIP LOCKED` misses rows that were committed after the snapshot
 
 **Found by** an independent test of the core.
 
@@ -16,3 +16,7 @@ even if it is repeated. MySQL 8.4 does.
 **Cost.** An empty result can become 1213 also if the commit has added no matching row.
 
 **Test.** `QueueWorkerLockTest.skipLockedSeesAJobAfterTheSnapshot`, `skipLockedDoesNotReportAnEmptyQueueFromAnOutdatedSnapshot`, and `MissingLockKnownIssuesTest.skipLockedSeesACommitAfterTheSnapshot`, expected to fail.
+
+**Closed** in 0.4.0. If the snapshot cannot move, the scan and its filter read the latest snapshot, and the rows that it locks are validated against the transaction's.
+A new first row therefore gives a replay or 1213, never an older row. Checking the whole scanned range was rejected, since every neighboring sale would fail a buyer. Errors became fewer too:
+a row that was sold since the snapshot is no longer chosen, and an empty result needs no check. `SkipLockedSnapshotTest`.

@@ -12,7 +12,7 @@ Each of the README's known issues has a test. These reports have none. All attem
 | Simulator seed 13713 [failed `Progress`](unconfirmed-members.md) | Seeds 13700 to 13759 pass. A seed replays only on its own commit. |
 | Short statements [got 1041 under saturation](peak-load.md) | A closed-loop on-sale with 1,200 connections on three nodes with 1 GiB heaps had no failed request in 20 s. |
 | A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | The simulations of partial cuts and of a loaded relay pass. No real network was tried. |
-| [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | Not run. In each, the values that the transaction read are current at its commit, and no history was found in which a client could tell. |
+| [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | `OldTransactionOverlapTest` runs each, beside the variant that must fail. The values that the transaction read are current at its commit, so it is serial at that point. |
 | The manual said that open writers get 1213 in a collation migration | Two transactions that stayed open across the migration of their tables both committed. The manual was wrong. |
 | A node that has lost its `connection-ids` file [can repeat the id](bug-connection-id-repeats.md) of a moved session | After two restarts without the file, a node began at unrelated ids. A repeat needs one of 2^25 random starts to land just below a live id, which a test cannot choose. None was seen. |
 | One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |

@@ -161,6 +161,9 @@ public interface Transaction extends AutoCloseable {
      */
     void setExcludesReferences(boolean excludesReferences);
 
+    /** The rows of that exception exclude references from the next uncertified read of their {@code childKeyspaces} on. */
+    void setChildKeyspaces(ChildKeyspaces childKeyspaces);
+
     /**
      * Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. All locks of the statement
      * are then explicit and take one request, and their loss fails the transaction.
@@ -279,7 +282,10 @@ public interface Transaction extends AutoCloseable {
     /** Discards the writes made since {@code savepoint}. Reads stay certified and locks stay held. */
     void rollbackTo(Savepoint savepoint);
 
-    /** Follows a {@link #rollbackTo} between statements. Releases the reservations of its deltas, without a wait. */
+    /**
+     * Follows a {@link #rollbackTo} between statements. Releases the locks of its inserts and the reservations of its deltas, without a
+     * wait. What they have told the client counts as plain reads.
+     */
     void releaseUndoneWrites();
 
     /**
@@ -325,7 +331,7 @@ public interface Transaction extends AutoCloseable {
     /** Makes SKIP_LOCKED skip every row whose lock the transaction does not hold yet, as the replay of a move needs. */
     void setSkipsUnheldRows(boolean skipsUnheldRows);
 
-    /** Keeps {@link LockMode#CERTIFIED_AFTER_INSERTS} from waiting for uncommitted inserts, as every replay needs. */
+    /** Keeps {@link LockMode#awaitsInserts} from waiting for uncommitted inserts, as every replay needs. */
     void setIgnoresOpenInserts(boolean ignoresOpenInserts);
 
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */

@@ -14,7 +14,10 @@ public enum AccessKind {
     DELTA,
     /** A write that conflicts with nothing. */
     UNCERTIFIED_WRITE,
-    /** A plain read at REPEATABLE READ. It only restricts moving the snapshot, and is never broadcast. */
+    /**
+     * A plain read at REPEATABLE READ, or a read that lasts for its statement at READ COMMITTED. It only restricts moving
+     * the snapshot, and is never broadcast.
+     */
     SNAPSHOT_READ;
 
     static final List<AccessKind> CONSTANTS = List.of(values());

@@ -85,13 +85,25 @@ final class ImplicitLocks {
         }
     }
 
-    synchronized void releaseAll(LockOwner owner) {
-        for (Entry entry : owner.implicitLocks) {
-            entry.holders.remove(owner);
-            if (entry.holders.isEmpty()) {
-                entries.remove(entry.key);
+    synchronized void releaseKeys(LockOwner owner, List<Access> keys) {
+        for (RowKey key : hashKeys(keys)) {
+            Entry entry = entries.get(key);
+            if (entry != null) {
+                removeHolder(entry, owner);
             }
         }
+        owner.implicitLocks.removeIf(entry -> !entry.holders.contains(owner));
+    }
+
+    private void removeHolder(Entry entry, LockOwner owner) {
+        entry.holders.remove(owner);
+        if (entry.holders.isEmpty()) {
+            entries.remove(entry.key);
+        }
+    }
+
+    synchronized void releaseAll(LockOwner owner) {
+        owner.implicitLocks.forEach(entry -> removeHolder(entry, owner));
         owner.implicitLocks.clear();
     }
 }

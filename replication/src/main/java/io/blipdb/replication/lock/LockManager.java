@@ -13,6 +13,7 @@ import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.channel.ChannelRegistry;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -200,6 +202,35 @@ public final class LockManager {
                 id -> new LockCommand.Acquire(owner.id, id, owner.identity, false, List.of(), fittingLocks),
                 LockPurpose.PROGRESS,
                 Long.MAX_VALUE);
+    }
+
+    /** Releases those of {@code locks} that {@code owner} holds, explicitly or implicitly, without a wait. */
+    public void releaseUnusedLocks(LockOwner owner, List<Access> locks) {
+        if (locks.isEmpty() || owner.isCopy) {
+            return;
+        }
+        implicitLocks.releaseKeys(
+                owner,
+                locks.stream()
+                        .filter(lock -> lock.kind() == AccessKind.EXCLUSIVE)
+                        .toList());
+        if (!owner.hasSentCommand) {
+            return;
+        }
+        Set<Access> releasedLocks = Set.copyOf(locks);
+        if (table.hasHolder(
+                owner.id,
+                holder -> !holder.grantedLocks.isEmpty()
+                        && holder.findLock(lock -> !releasedLocks.contains(lock)) == null)) {
+            // A move finds no holder without locks, which must not count as their loss.
+            owner.holdsPromisedLocks = false;
+        }
+        List<Access> heldLocks =
+                locks.stream().filter(lock -> table.isHeld(owner.id, lock)).toList();
+        while (!heldLocks.isEmpty()) {
+            var _ = releaseProvisionalLocks(owner, heldLocks);
+            heldLocks = heldLocks.subList(LockSets.countFittingLocks(heldLocks), heldLocks.size());
+        }
     }
 
     /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */

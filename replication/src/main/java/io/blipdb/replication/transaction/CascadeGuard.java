@@ -47,8 +47,8 @@ final class CascadeGuard {
     /** Throws CONFLICT if both {@code key} and a child of a recorded parent may have been committed since the read. */
     void checkDeletion(byte[] key, ConflictWindow window) {
         if (readSeqno != NO_READ
-                && mayHaveConflict(Access.ofKey(AccessKind.READ, key, ColumnMask.EXISTENCE), window)
-                && parentDeletions.stream().anyMatch(deletion -> mayHaveConflict(deletion, window))) {
+                && mayHaveConflict(Access.ofKey(AccessKind.READ, key, ColumnMask.EXISTENCE), window, readSeqno)
+                && parentDeletions.stream().anyMatch(deletion -> mayHaveConflict(deletion, window, readSeqno))) {
             throw new TransactionException(
                     TransactionException.Reason.CONFLICT,
                     "A child row was committed after a read that followed the update of its parent",
@@ -56,7 +56,7 @@ final class CascadeGuard {
         }
     }
 
-    private boolean mayHaveConflict(Access access, ConflictWindow window) {
-        return window.hasConflict(access, readSeqno) || !window.coversAccess(access, readSeqno);
+    static boolean mayHaveConflict(Access access, ConflictWindow window, long sinceSeqno) {
+        return window.hasConflict(access, sinceSeqno) || !window.coversAccess(access, sinceSeqno);
     }
 }

@@ -121,7 +121,7 @@ final class CounterReservations {
         for (Write write : writes) {
             if (write.access().kind() != AccessKind.WRITE
                     || !manager.hasReservations(write.entry().key)
-                    || manager.getAvailability(owner, write.access()) != LockManager.Availability.HELD) {
+                    || !manager.listNewLocks(owner, List.of(write.access())).isEmpty()) {
                 continue;
             }
             List<Access> others = manager.listOtherReservations(owner, write.entry().key, null);

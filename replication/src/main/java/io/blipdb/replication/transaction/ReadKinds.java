@@ -15,7 +15,9 @@ final class ReadKinds {
     static @Nullable AccessKind getKind(LockMode mode, IsolationLevel level, TransactionSnapshot snapshot) {
         return switch (mode) {
             case SHARED, EXCLUSIVE -> getLockingKind(mode);
-            case CERTIFIED, CERTIFIED_AFTER_INSERTS -> AccessKind.READ;
+            case CERTIFIED_AFTER_INSERTS -> AccessKind.READ;
+            case EXAMINED, EXAMINED_AFTER_INSERTS ->
+                level == IsolationLevel.READ_COMMITTED ? AccessKind.SNAPSHOT_READ : AccessKind.READ;
             case REFERENCED -> AccessKind.REFERENCE;
             case PLAIN ->
                 switch (level) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.blipdb.replication.Annotation;
+import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
@@ -75,7 +76,6 @@ public final class ReplicatedTransaction implements Transaction {
     private boolean speculative;
     private boolean updateLocksAllowed;
     private boolean certifiesReads;
-    private boolean recordsSnapshotReads;
     private boolean addsData;
     private boolean ended;
 
@@ -140,8 +140,7 @@ public final class ReplicatedTransaction implements Transaction {
         if (snapshot.isUnverified()) {
             // It failed before its confirmation, so the client has learned nothing from it.
             getData().discardStatement();
-        } else if (recordsSnapshotReads) {
-            recordsSnapshotReads = false;
+        } else if (isolationLevel == IsolationLevel.READ_COMMITTED) {
             getData().removeSnapshotReads();
         }
         getData().endStatement();
@@ -169,7 +168,6 @@ public final class ReplicatedTransaction implements Transaction {
             return false;
         }
         snapshot.takeUnverified();
-        recordsSnapshotReads = isolationLevel == IsolationLevel.READ_COMMITTED;
         return true;
     }
 
@@ -192,6 +190,11 @@ public final class ReplicatedTransaction implements Transaction {
         }
         try {
             snapshot.closeCursors();
+            if (isolationLevel == IsolationLevel.READ_COMMITTED
+                    && !certifiesReads
+                    && !settings.getStatementKind().isSingleStatement()) {
+                getData().unclaimRejectedRows();
+            }
             CompletableFuture<@Nullable Void> confirmation =
                     getData().getLocks().confirmStatement();
             return speculative && !hasWrites() && !getData().getLocks().followsLogRound()
@@ -232,7 +235,7 @@ public final class ReplicatedTransaction implements Transaction {
             if (data.getLocks().hasFailedConfirmation()) {
                 data.discardStatement();
             }
-            data.getLocks().getReservations().releaseUnusedLocks();
+            data.releaseUnusedLocks();
         }
     }
 
@@ -304,14 +307,17 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         checkCertifiable(mode, waitPolicy);
+        AccessKind kind = getAccessKind(key, mode, waitPolicy);
         // A read that is not recorded cannot conflict, so it needs no update lock.
-        if (updateLocksAllowed && mode == LockMode.PLAIN && getAccessKind(mode) != null) {
+        if (updateLocksAllowed && mode == LockMode.PLAIN && kind != null) {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
         }
-        if (mode == LockMode.CERTIFIED_AFTER_INSERTS) {
+        if (mode == LockMode.EXAMINED) {
+            return getData().examineKey(key, columnMask, requireNonNull(kind), waitPolicy);
+        }
+        if (mode.awaitsInserts()) {
             getData().getLocks().claimGapRead(key, null, waitPolicy);
         }
-        AccessKind kind = getAccessKind(mode);
         return kind == null && data == null
                 ? snapshot.readValue(key)
                 : getData().readKey(key, columnMask, kind, waitPolicy);
@@ -327,7 +333,7 @@ public final class ReplicatedTransaction implements Transaction {
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         checkCertifiable(mode, waitPolicy);
         var range = new MergingCursor.Range(from, to, reverse);
-        AccessKind kind = getAccessKind(mode);
+        AccessKind kind = getAccessKind(from, mode, waitPolicy);
         if (kind == null && data == null) {
             return snapshot.openCursor(range, null);
         }
@@ -338,7 +344,7 @@ public final class ReplicatedTransaction implements Transaction {
                         waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : kind,
                         // A plain scan skips no locked row, so it must not move the snapshot.
                         mode == LockMode.PLAIN ? LockWaitPolicy.WAIT : waitPolicy,
-                        mode == LockMode.CERTIFIED_AFTER_INSERTS);
+                        mode.awaitsInserts());
     }
 
     @Override
@@ -364,6 +370,11 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void setExcludesReferences(boolean excludesReferences) {
         settings.setExcludesReferences(excludesReferences);
+    }
+
+    @Override
+    public void setChildKeyspaces(ChildKeyspaces childKeyspaces) {
+        settings.setChildKeyspaces(childKeyspaces);
     }
 
     @Override
@@ -397,7 +408,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void recordPlainRead(byte[] key) {
-        AccessKind kind = getAccessKind(LockMode.PLAIN);
+        AccessKind kind = getAccessKind(key, LockMode.PLAIN, LockWaitPolicy.WAIT);
         if (kind != null) {
             getData().recordRead(key, kind, ColumnMask.ALL);
         }
@@ -506,7 +517,8 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void releaseUndoneWrites() {
         if (!ended && data != null) {
-            data.getLocks().getReservations().releaseUnusedLocks();
+            data.releaseUndoneWrites(
+                    certifiesReads ? AccessKind.READ : ReadKinds.getKind(LockMode.PLAIN, isolationLevel, snapshot));
         }
     }
 
@@ -733,8 +745,11 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     /** Returns null for a read that is not recorded. */
-    private @Nullable AccessKind getAccessKind(LockMode mode) {
+    private @Nullable AccessKind getAccessKind(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
         if (mode == LockMode.PLAIN && (certifiesReads || speculative)) {
+            return AccessKind.READ;
+        }
+        if (mode.isExamined() && (certifiesReads || settings.getStatementKind().isSingleStatement())) {
             return AccessKind.READ;
         }
         if (mode == LockMode.PLAIN && isWriteAtRepeatableRead()) {
@@ -743,8 +758,8 @@ public final class ReplicatedTransaction implements Transaction {
         }
         AccessKind kind =
                 ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
-        if (kind == null && data != null) {
-            data.getLocks().getCascadeGuard().recordUncertifiedRead();
+        if ((kind == null || kind == AccessKind.SNAPSHOT_READ) && data != null) {
+            data.getLocks().recordUncertifiedRead(key, waitPolicy, isolationLevel);
         }
         return kind;
     }

@@ -41,9 +41,6 @@ final class StatementClaims {
     /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
     final List<Access> currentReads = new ArrayList<>();
 
-    /** What SKIP LOCKED has scanned on an outdated snapshot. Without a locked row, they count as {@link #currentReads}. */
-    final List<Access> skippingScans = new ArrayList<>();
-
     /** The catalog records that define the keys of the other claims. Alone they need no confirmation. */
     final List<Access> definitionReads = new ArrayList<>();
 
@@ -141,6 +138,11 @@ final class StatementClaims {
         }
     }
 
+    /** Removes the claims of the writes that match {@code isUndone}. */
+    void removeWrites(Predicate<Access> isUndone) {
+        List.of(writtenKeys, indexEntries, insertedKeys, insertedEntries).forEach(writes -> writes.removeIf(isUndone));
+    }
+
     boolean hasReads() {
         return !readKeys.isEmpty() || !ranges.isEmpty();
     }
@@ -183,7 +185,6 @@ final class StatementClaims {
             currentReads.clear();
         }
         definitionReads.clear();
-        skippingScans.clear();
         parentKeys.clear();
         absentParentKeys.clear();
         hasCurrentPlainReads = false;

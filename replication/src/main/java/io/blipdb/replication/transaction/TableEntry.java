@@ -33,6 +33,9 @@ final class TableEntry {
 
     boolean isLockExclusive;
 
+    /** Whether the earliest write of the key that is not undone has inserted it. */
+    boolean isInserted;
+
     TableEntry(byte[] key, byte @Nullable [] end, int hash) {
         this.key = key;
         this.end = end;

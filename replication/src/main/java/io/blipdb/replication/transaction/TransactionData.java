@@ -8,6 +8,7 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class TransactionData implements TransactionLocks.Statement {
     private final TransactionLocks locks;
     private final UpdateLocks updateLocks;
     private final ReadCompactor readCompactor = new ReadCompactor();
+    private final UndoneInserts undoneInserts = new UndoneInserts();
 
     /** Null once the writeset is encoded, so that a large transaction is not in memory twice. */
     private @Nullable TransactionTable table = new TransactionTable();
@@ -82,6 +85,7 @@ final class TransactionData implements TransactionLocks.Statement {
             byte[] value = readValue(entry, columnMask);
             if (isNewAccess && kind == AccessKind.REFERENCE) {
                 locks.claimParent(key, value != null);
+                undoneInserts.recordReference(key, statementStartWriteCount);
             }
             return value;
         }
@@ -93,6 +97,18 @@ final class TransactionData implements TransactionLocks.Statement {
             getTable().cacheRow(entry, value);
         }
         return value;
+    }
+
+    /** Returns the complete value of {@code key} for the filter of a locking read; see {@link LockMode#EXAMINED}. */
+    byte @Nullable [] examineKey(byte[] key, long columnMask, AccessKind kind, LockWaitPolicy policy) {
+        if (policy != LockWaitPolicy.SKIP_LOCKED) {
+            recordRead(key, kind, columnMask);
+            locks.claimCurrentRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+        }
+        TableEntry entry = getTable().getEntry(key);
+        return entry.row == null && getTable().findWrite(entry) == null
+                ? snapshot.readValue(key, policy)
+                : readValue(entry, ColumnMask.ALL);
     }
 
     /** Opens a cursor whose traversed range is recorded as {@code kind}, or not at all if that is null. */
@@ -110,7 +126,7 @@ final class TransactionData implements TransactionLocks.Statement {
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
             updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));
         }
-        return snapshot.openCursor(range, new Scan(columnMask, kind, policy, awaitsInserts));
+        return snapshot.openCursor(range, new Scan(columnMask, kind, policy, awaitsInserts), policy);
     }
 
     /** The rest of each open scan is locked now, because a row that changed later could not be read again. */
@@ -152,6 +168,7 @@ final class TransactionData implements TransactionLocks.Statement {
     boolean insertKey(byte[] key, byte[] value) {
         TableEntry entry = getTable().getEntry(key);
         if (readValue(entry, ColumnMask.EXISTENCE) == null) {
+            entry.isInserted |= entry.write == null;
             lockAndWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null);
             locks.claimInsert(key, true);
             return true;
@@ -162,8 +179,9 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     void writeIndexEntry(byte[] key, byte @Nullable [] value) {
-        locks.getClaims()
-                .addIndexEntry(addWrite(getTable().getEntry(key), AccessKind.WRITE, ColumnMask.ALL, value, null));
+        TableEntry entry = getTable().getEntry(key);
+        entry.isInserted |= entry.write == null && value != null;
+        locks.getClaims().addIndexEntry(addWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null));
         if (value != null) {
             locks.claimInsert(key, false);
         }
@@ -231,27 +249,24 @@ final class TransactionData implements TransactionLocks.Statement {
         });
     }
 
-    /** Forgets the plain reads with which the first statement at READ COMMITTED was validated. */
+    /** Forgets the reads that last only for their statement at READ COMMITTED. */
     void removeSnapshotReads() {
         snapshot.closeCursors();
-        if (getTable().getAccesses().stream().anyMatch(access -> access.kind() == AccessKind.SNAPSHOT_READ)) {
-            getTable().rewriteAccesses(accesses -> {
-                accesses.removeIf(access -> access.kind() == AccessKind.SNAPSHOT_READ);
-                return accesses;
-            });
-        }
+        getTable().removeStatementAccesses(AccessKind.SNAPSHOT_READ);
     }
 
     void endStatement() {
         snapshot.closeCursors();
         locks.getCascadeGuard().endStatement(snapshot);
         getTable().endStatement();
+        undoneInserts.clearInserts();
         statementStartWriteCount = getWriteCount();
         deletionWait = null;
     }
 
     /** Undoes the writes after the first {@code writeCount}. No reader has to wait for the inserts among them. */
     void rollbackTo(int writeCount) {
+        undoneInserts.recordRollback(getTable().listWritesAfter(writeCount));
         getTable().rollbackTo(writeCount);
         locks.getReservations().rollbackTo(writeCount);
         locks.getClaims().removeLastInserts(lock -> {
@@ -260,7 +275,39 @@ final class TransactionData implements TransactionLocks.Statement {
         });
     }
 
+    /** At READ COMMITTED, the keys of the statement's rejected rows get no locks, but wait for uncommitted inserts. */
+    void unclaimRejectedRows() {
+        Set<TableEntry> entries = undoneInserts.convertInserts(getTable(), AccessKind.SNAPSHOT_READ);
+        if (!entries.isEmpty()) {
+            entries.forEach(entry -> locks.claimGapRead(entry.key, null, LockWaitPolicy.WAIT));
+            locks.getClaims()
+                    .removeWrites(write -> !hasWriteOrDuplicate(getTable().getEntry(write.key())));
+            releaseUnusedLocks();
+        }
+    }
+
+    private boolean hasWriteOrDuplicate(TableEntry entry) {
+        return getTable().findAccessIndex(entry, AccessKind.WRITE) != TableEntry.NO_ACCESS
+                || getTable().findAccessIndex(entry, AccessKind.READ) != TableEntry.NO_ACCESS;
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#releaseUndoneWrites}. A null {@code readKind} records no read. */
+    void releaseUndoneWrites(@Nullable AccessKind readKind) {
+        undoneInserts.convertInserts(getTable(), readKind);
+        undoneInserts.convertReferences(getTable(), readKind);
+        releaseUnusedLocks();
+    }
+
+    /** A later statement of a replay may need the locks of an undone one. */
+    void releaseUnusedLocks() {
+        locks.getReservations().releaseUnusedLocks();
+        if (!settings.ignoresOpenInserts() && settings.hasLockOwner()) {
+            services.locks().releaseUnusedLocks(settings.getLockOwner(), undoneInserts.takeUnusedLocks(getTable()));
+        }
+    }
+
     void discardStatement() {
+        undoneInserts.clearInserts();
         snapshot.closeCursors();
         locks.discardClaims();
         getTable().discardStatement();
@@ -490,9 +537,6 @@ final class TransactionData implements TransactionLocks.Statement {
         @Override
         public void recordRange(byte[] from, byte[] to, long entryCount) {
             if (kind == null) {
-                if (policy == LockWaitPolicy.SKIP_LOCKED && Arrays.compareUnsigned(from, to) < 0) {
-                    locks.claimSkippingScan(new Access(AccessKind.READ, from, to, columnMask | ColumnMask.EXISTENCE));
-                }
                 return;
             }
             locks.getClaims().rowCount += entryCount;

@@ -5,6 +5,7 @@ import static io.blipdb.replication.transaction.StatementClaims.concat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
@@ -88,6 +89,7 @@ final class TransactionLocks {
     private final Statement statement;
     private final StatementClaims claims = new StatementClaims();
     private final CascadeGuard cascadeGuard = new CascadeGuard();
+    private final DeferredParentLocks deferredParents = new DeferredParentLocks();
     private final CounterReservations reservations;
 
     /** The parents of the child rows that the transaction has written. */
@@ -179,6 +181,7 @@ final class TransactionLocks {
     void discardClaims() {
         isConfirming = false;
         claims.clear();
+        deferredParents.endExecution();
     }
 
     StatementClaims getClaims() {
@@ -238,22 +241,27 @@ final class TransactionLocks {
         }
         if (excludesReaders() && !holdsLock(parentLock)) {
             cascadeGuard.recordParent(read);
+            deferredParents.addParent(read, settings.getChildKeyspaces());
         }
         return read;
     }
 
-    /**
-     * Returns whether a parent lock for {@code read} would deadlock with the writers of children that go on to update the
-     * parent. That is so if this transaction is one of them, or keeps an exclusive lock for which they would wait.
-     */
+    /** Returns whether the parent lock for {@code read} is one of the {@link DeferredParentLocks}. */
     private boolean passesReferences(Access read) {
         StatementKind kind = settings.getStatementKind();
-        if (kind == StatementKind.QUERY || kind == StatementKind.LOCKING_WRITE) {
-            return hasReference(read) && statement.hasEarlierWrite(read);
+        boolean isLockingRead = kind == StatementKind.QUERY || kind == StatementKind.LOCKING_WRITE;
+        return hasReference(read) && (!isLockingRead || statement.hasEarlierWrite(read));
+    }
+
+    /** Records a read that no commit is certified against. A replay holds its parent locks already. */
+    void recordUncertifiedRead(byte[] key, LockWaitPolicy policy, IsolationLevel level) {
+        if (level == IsolationLevel.READ_COMMITTED) {
+            // At REPEATABLE READ the snapshot cannot move past a child that the read has missed.
+            cascadeGuard.recordUncertifiedRead();
         }
-        boolean hasProvisionalUpdateLock = updateLock != null && !holdsEarlierLocks;
-        return hasReference(read)
-                || (!hasProvisionalUpdateLock && holdsLock(read) && !holdsLock(ReferenceLocks.createParentLock(read)));
+        if (policy == LockWaitPolicy.WAIT && !referencedKeys.isEmpty() && !settings.ignoresOpenInserts()) {
+            deferredParents.recordRead(key);
+        }
     }
 
     private boolean hasReference(Access read) {
@@ -316,25 +324,30 @@ final class TransactionLocks {
         }
     }
 
-    /** Precedes a scan that no validation covers. Once per statement, it moves the snapshot if earlier reads permit that. */
+    /**
+     * Precedes a scan that no validation covers. Once per statement, it moves the snapshot if earlier reads permit that.
+     * Otherwise the scan alone sees the latest commits, so that only a changed row of its result causes a replay.
+     */
     void preferLatestSnapshot() {
-        if (hasTriedAdvance || !hasEarlierSnapshot || !restartAllowed || settings.ignoresOpenInserts()) {
-            return;
-        }
-        hasTriedAdvance = true;
-        if (!snapshot.isLatest()) {
-            if (snapshot.canAdvance(statement.getEarlierAccesses())) {
-                hasEarlierSnapshot = false;
-                throw statement.restartOnLatestSnapshot();
+        if (!hasTriedAdvance && hasEarlierSnapshot && restartAllowed && !settings.ignoresOpenInserts()) {
+            hasTriedAdvance = true;
+            if (!snapshot.isLatest()) {
+                restartIfSnapshotCanAdvance();
+                isAdvanceRefused = true;
             }
-            isAdvanceRefused = true;
+        }
+        if (isAdvanceRefused) {
+            snapshot.examineLatest();
+            if (hasOutdatedDefinition()) {
+                throw restartStaleStatement();
+            }
         }
     }
 
-    /** Claims the {@code range} of a SKIP LOCKED scan. "No row" must not come from a snapshot that lacks a commit there. */
-    void claimSkippingScan(Access range) {
-        if (isAdvanceRefused && restartAllowed && claims.skippingScans.size() < LockSets.MAX_LOCK_COUNT) {
-            claims.skippingScans.add(range);
+    private void restartIfSnapshotCanAdvance() {
+        if (snapshot.canAdvance(statement.getEarlierAccesses())) {
+            hasEarlierSnapshot = false;
+            throw statement.restartOnLatestSnapshot();
         }
     }
 
@@ -405,10 +418,7 @@ final class TransactionLocks {
         boolean needsCurrentSnapshot = restartAllowed && hasEarlierSnapshot && !claims.currentReads.isEmpty();
         BlockingTransactions.awaitCompletion(confirmClaims(true));
         if (needsCurrentSnapshot && !snapshot.isLatest()) {
-            if (snapshot.canAdvance(statement.getEarlierAccesses())) {
-                hasEarlierSnapshot = false;
-                throw statement.restartOnLatestSnapshot();
-            }
+            restartIfSnapshotCanAdvance();
             streamsEarlierSnapshot = true;
         }
         restartAllowed = false;
@@ -428,10 +438,7 @@ final class TransactionLocks {
         if (!isExecuting) {
             reservations.releaseUnusedLocks();
         }
-        if (!claims.skippingScans.isEmpty() && !claims.hasReads()) {
-            claims.skippingScans.forEach(this::claimCurrentRead);
-        }
-        if (claims.isEmpty() && !snapshot.isUnverified() && !locksPlainReads()) {
+        if (claims.isEmpty() && !deferredParents.areRequired() && !snapshot.isUnverified() && !locksPlainReads()) {
             reservations.checkWrites(statement.listOwnWrites());
             return ReplicatedTransaction.COMPLETED;
         }
@@ -687,6 +694,7 @@ final class TransactionLocks {
         private final boolean isOnlyStatement = settings.getStatementKind().isSingleStatement();
         private final boolean isExecuting;
         private List<Access> reads = concat(claims.readKeys, claims.ranges);
+        private List<Access> deferredLocks = List.of();
         private boolean hasLockedReads;
         private boolean promisesReads;
 
@@ -939,7 +947,7 @@ final class TransactionLocks {
             List<Access> keys = hasLockedReads ? claims.writtenKeys : concat(claims.readKeys, claims.writtenKeys);
             List<Access> ranges = hasLockedReads ? List.of() : claims.ranges;
             if (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty()) {
-                return awaitBarrier();
+                return lockDeferredParents();
             }
             boolean keepsLocks = !isOnlyStatement || isExecuting || statement.hasWrites();
             if (!keepsLocks && hasAwaitedHolders) {
@@ -949,12 +957,12 @@ final class TransactionLocks {
             boolean isFree = manager.tryLockImplicitly(
                     owner, keys, concat(ranges, claims.indexEntries), keepsLocks && !isContended);
             if (isFree && !isContended) {
-                return keepsLocks ? awaitBarrier() : completeConfirmation();
+                return keepsLocks ? lockDeferredParents() : completeConfirmation();
             }
             List<Access> locks = LockSets.coverAccesses(
                     concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
             if (isFree || !isOnlyStatement || hasAwaitedHolders || hasLockedReads || isExecuting || !restartAllowed) {
-                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::awaitBarrier);
+                return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::lockDeferredParents);
             }
             // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
             hasAwaitedHolders = true;
@@ -963,6 +971,12 @@ final class TransactionLocks {
                 followsLogRound = isLogRound;
                 throw statement.restartOnLatestSnapshot();
             });
+        }
+
+        /** They follow the exclusive locks, whose holder passes the writers of children that wait for it. */
+        private CompletableFuture<@Nullable Void> lockDeferredParents() {
+            deferredLocks = deferredParents.listRequiredLocks(TransactionLocks.this::holdsLock);
+            return acquireLocks(deferredLocks, List.of(), LockPurpose.EXCLUSION, this::awaitBarrier);
         }
 
         /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */
@@ -1004,16 +1018,19 @@ final class TransactionLocks {
 
         /** Returns whether the snapshot lacks a child of a locked parent, and can move so that later reads include it. */
         private boolean canAdvancePastChild() {
-            if (!settings.excludesReferences() || !promisesReads || !restartAllowed) {
+            List<Access> locks =
+                    settings.excludesReferences() && promisesReads ? concat(reads, deferredLocks) : deferredLocks;
+            if (locks.isEmpty() || !restartAllowed) {
                 return false;
             }
             ConflictWindow window = services.appliedState().getWindow();
             long seqno = snapshot.getCurrent().getSeqno();
             Predicate<Access> hasNewChild = lock -> ReferenceLocks.isParentLock(lock)
-                    && window.hasConflict(CascadeGuard.createParentDeletion(lock), seqno);
+                    && CascadeGuard.mayHaveConflict(CascadeGuard.createParentDeletion(lock), window, seqno);
             return staleExecutionCount < MAX_STALE_EXECUTION_COUNT
-                    && reads.stream().anyMatch(hasNewChild)
-                    && snapshot.canAdvance(statement.getEarlierAccesses());
+                    && locks.stream().anyMatch(hasNewChild)
+                    && ((!hasEarlierSnapshot && !deferredLocks.isEmpty())
+                            || snapshot.canAdvance(statement.getEarlierAccesses()));
         }
 
         /**
@@ -1043,6 +1060,7 @@ final class TransactionLocks {
             if (promisesReads) {
                 claims.recordPromise();
             }
+            deferredParents.recordConfirmation();
             discardClaims();
             return ReplicatedTransaction.COMPLETED;
         }
@@ -1113,9 +1131,12 @@ final class TransactionLocks {
 
         /** Catalog keys are left out, since a schema change then restarts the statement once. */
         private List<Access> listPlainReads() {
+            boolean isStarving = staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             List<Access> plainReads = new ArrayList<>();
             for (Access access : statement.getAccesses()) {
-                if (access.kind() == AccessKind.READ && Keys.getKeyspaceId(access.key()) != Keys.CATALOG_KEYSPACE_ID) {
+                boolean isRead = access.kind() == AccessKind.READ
+                        || (access.kind() == AccessKind.SNAPSHOT_READ && isStarving && !isOnlyStatement);
+                if (isRead && Keys.getKeyspaceId(access.key()) != Keys.CATALOG_KEYSPACE_ID) {
                     plainReads.add(access);
                 }
             }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
@@ -24,6 +25,7 @@ final class TransactionSettings {
     private boolean skipsUnheldRows;
     private boolean ignoresOpenInserts;
     private boolean excludesReferences;
+    private ChildKeyspaces childKeyspaces = ChildKeyspaces.ALL;
     private Map<Integer, List<Integer>> formerKeyspaceIds = Map.of();
     private StatementKind statementKind = StatementKind.QUERY;
 
@@ -107,6 +109,14 @@ final class TransactionSettings {
 
     void setExcludesReferences(boolean excludesReferences) {
         this.excludesReferences = excludesReferences;
+    }
+
+    ChildKeyspaces getChildKeyspaces() {
+        return childKeyspaces;
+    }
+
+    void setChildKeyspaces(ChildKeyspaces childKeyspaces) {
+        this.childKeyspaces = childKeyspaces;
     }
 
     StatementKind getStatementKind() {

@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Cursor;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.replication.certification.Access;
@@ -42,6 +43,10 @@ final class TransactionSnapshot {
     private final TransactionServices services;
     private final Executor executor;
     private @Nullable SharedSnapshot current;
+
+    /** What SKIP LOCKED examines if {@link #current} cannot move. It lasts as long as the cursors of the execution. */
+    private @Nullable SharedSnapshot examined;
+
     private @Nullable MergingCursor lastOpenCursor;
     private boolean blockingAllowed = true;
 
@@ -117,9 +122,28 @@ final class TransactionSnapshot {
         }
     }
 
+    /** Makes SKIP LOCKED examine the latest commits. The rows that it locks are validated against this snapshot. */
+    void examineLatest() {
+        if (examined == null) {
+            examined = services.appliedState().acquireSnapshot();
+        }
+    }
+
+    byte @Nullable [] readValue(byte[] key, LockWaitPolicy policy) {
+        return readValue(getSource(policy), key, blockingAllowed);
+    }
+
+    private SharedSnapshot getSource(LockWaitPolicy policy) {
+        return policy == LockWaitPolicy.SKIP_LOCKED && examined != null ? examined : getCurrent();
+    }
+
     Cursor openCursor(MergingCursor.Range range, MergingCursor.@Nullable Owner owner) {
+        return openCursor(range, owner, LockWaitPolicy.WAIT);
+    }
+
+    Cursor openCursor(MergingCursor.Range range, MergingCursor.@Nullable Owner owner, LockWaitPolicy policy) {
         StoreCursor stored =
-                getCurrent().getContents().scan(range.from(), range.to(), range.reverse(), !blockingAllowed);
+                getSource(policy).getContents().scan(range.from(), range.to(), range.reverse(), !blockingAllowed);
         var cursor = new MergingCursor(range, this, stored, owner);
         cursor.previousOpenCursor = lastOpenCursor;
         lastOpenCursor = cursor;
@@ -142,6 +166,10 @@ final class TransactionSnapshot {
     void closeCursors() {
         while (lastOpenCursor != null) {
             lastOpenCursor.close();
+        }
+        if (examined != null) {
+            examined.close();
+            examined = null;
         }
     }
 

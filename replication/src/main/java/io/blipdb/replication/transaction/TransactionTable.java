@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,19 @@ final class TransactionTable {
         addAccess(getEntry(access.key(), access.end()), access.kind(), access.columnMask());
     }
 
+    /** Returns the index of the first access of {@code kind} to {@code entry}, or NO_ACCESS. */
+    int findAccessIndex(TableEntry entry, AccessKind kind) {
+        int firstIndex = TableEntry.NO_ACCESS;
+        for (int accessIndex = entry.lastAccessIndex;
+                accessIndex != TableEntry.NO_ACCESS;
+                accessIndex = previousAccessIndexes[accessIndex]) {
+            if (getAccesses().get(accessIndex).kind() == kind) {
+                firstIndex = accessIndex;
+            }
+        }
+        return firstIndex;
+    }
+
     AccessSet getAccessSet() {
         return accesses;
     }
@@ -140,6 +155,33 @@ final class TransactionTable {
         earlier.forEach(this::addAccess);
         statementStartIndex = getAccesses().size();
         current.forEach(this::addAccess);
+    }
+
+    /** Replaces each access from {@code fromIndex} on by its result of {@code replacer}, or removes it if that is null. */
+    void replaceAccesses(int fromIndex, BiFunction<TableEntry, Access, @Nullable Access> replacer) {
+        List<Access> previous =
+                List.copyOf(getAccesses().subList(fromIndex, getAccesses().size()));
+        @Nullable TableEntry[] entries = Arrays.copyOfRange(accessEntries, fromIndex, fromIndex + previous.size());
+        int earlierCount = statementStartIndex - fromIndex;
+        truncateAccesses(fromIndex);
+        for (int offset = 0; offset < previous.size(); offset++) {
+            TableEntry entry = requireNonNull(entries[offset]);
+            Access access = replacer.apply(entry, previous.get(offset));
+            if (access != null) {
+                addAccess(entry, access.kind(), access.columnMask());
+            }
+            if (offset < earlierCount) {
+                statementStartIndex = getAccesses().size();
+            }
+        }
+    }
+
+    /** Removes the accesses of {@code kind} that the current statement has added. */
+    void removeStatementAccesses(AccessKind kind) {
+        int offset = Iterables.indexOf(getStatementAccesses(), access -> access.kind() == kind);
+        if (offset >= 0) {
+            replaceAccesses(statementStartIndex + offset, (_, access) -> access.kind() == kind ? null : access);
+        }
     }
 
     /** Keeps the snapshot's value of {@code entry}, which has an access of kind SHARED or EXCLUSIVE, if there is room. */
@@ -252,6 +294,7 @@ final class TransactionTable {
                 continue;
             }
             entry.write = write.previous();
+            entry.isInserted &= entry.write != null;
             if (entry.write == null && sortedKeys != null) {
                 sortedKeys.remove(entry.key);
             }

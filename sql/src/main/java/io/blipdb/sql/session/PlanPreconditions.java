@@ -28,6 +28,7 @@ final class PlanPreconditions {
         if (transaction != null) {
             transaction.setFormerKeyspaceIds(plan.formerKeyspaceIds());
             transaction.setExcludesReferences(plan.excludesReferences());
+            transaction.setChildKeyspaces(plan.getChildKeyspaces());
         }
         if (transaction != null
                 && (plan.changesData() || !state.getTransaction().isAutocommitted())) {

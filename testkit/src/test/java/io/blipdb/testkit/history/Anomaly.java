@@ -123,7 +123,7 @@ enum Anomaly {
             2& INSERT INTO test VALUES (4, 40)
             1& COMMIT
             2& COMMIT
-            """);
+            """, Isolation.READ_COMMITTED);
 
     private final String script;
     private final ImmutableSet<Isolation> permittingLevels;

@@ -154,7 +154,7 @@ class HotCounterTest {
         Runnable resume = cluster.stallApply(2);
         cluster.executeScript(cluster.openConnection(0), "INSERT INTO d.stock VALUES (3, 1)");
         cluster.executeScript(first, formatSale(2));
-        CompletableFuture<Response> autocommitSale = startStatement(second, formatSale(1));
+        CompletableFuture<Response> autocommitSale = cluster.startStatement(second, formatSale(1));
         resume.run();
 
         assertThat(cluster.awaitResult(first.submitStatement("COMMIT")).errorNumber())
@@ -178,10 +178,10 @@ class HotCounterTest {
         cluster.executeScript(neighbor, "BEGIN; " + formatSale(1));
         cluster.executeScript(reader, "BEGIN");
         CompletableFuture<Response> read =
-                startStatement(reader, "SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE");
+                cluster.startStatement(reader, "SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE");
 
         List<CompletableFuture<Response>> commits = Stream.of(first, neighbor)
-                .map(buyer -> startStatement(buyer, sql)
+                .map(buyer -> cluster.startStatement(buyer, sql)
                         .thenCompose(response -> response.errorNumber() == 0
                                 ? buyer.submitStatement("COMMIT")
                                 : CompletableFuture.completedFuture(response)))
@@ -197,8 +197,8 @@ class HotCounterTest {
     void holderOfASaleLocksItsCounterWhileAnotherHolderWaitsForItsOtherRow() {
         cluster.executeScript(first, "INSERT INTO d.stock VALUES (3, 1)");
         cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1));
-        CompletableFuture<Response> read = startStatement(first, "SELECT remaining FROM d.stock WHERE id = 2");
-        CompletableFuture<Response> insert = startStatement(second, "INSERT IGNORE INTO d.stock VALUES (3, 1)");
+        CompletableFuture<Response> read = cluster.startStatement(first, "SELECT remaining FROM d.stock WHERE id = 2");
+        CompletableFuture<Response> insert = cluster.startStatement(second, "INSERT IGNORE INTO d.stock VALUES (3, 1)");
 
         assertThat(cluster.awaitResult(read).listKeys()).containsExactly("1");
         cluster.executeScript(first, "COMMIT");
@@ -228,7 +228,7 @@ class HotCounterTest {
     @Test
     void saleThatWasPassedCommitsAfterThePassingTransaction() {
         passWaitingSale();
-        CompletableFuture<Response> commit = startStatement(second, "COMMIT");
+        CompletableFuture<Response> commit = cluster.startStatement(second, "COMMIT");
         assertThat(commit).isNotDone();
 
         cluster.executeScript(first, "COMMIT");
@@ -241,7 +241,8 @@ class HotCounterTest {
     private void passWaitingSale() {
         cluster.executeScript(first, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
         cluster.executeScript(second, formatSale(1));
-        CompletableFuture<Response> wait = startStatement(second, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
+        CompletableFuture<Response> wait =
+                cluster.startStatement(second, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
         cluster.executeScript(first, "SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE");
         assertThat(cluster.awaitResult(wait).errorNumber()).isEqualTo(1205);
     }
@@ -316,13 +317,6 @@ class HotCounterTest {
                 cluster.awaitResult(first.submitStatement("SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE"));
 
         assertThat(read.errorNumber()).as("the locking read").isZero();
-    }
-
-    /** Returns once {@code sql} has ended or waits for a lock. */
-    private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
-        CompletableFuture<Response> response = connection.submitStatement(sql);
-        cluster.runUntil(response::isDone, Duration.ofMillis(100));
-        return response;
     }
 
     /** Returns once the sale waits for a lock. Its planning takes real time, which no span of virtual time bounds. */

@@ -62,7 +62,7 @@ class InterleavingTest {
     @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
     void lockingStatementsAreSerializableAtEveryLevel(String isolationLevel) throws Exception {
         List<String> forms = ImmutableList.<String>builder()
-                .addAll(StatementForms.LOCKING)
+                .addAll(isolationLevel.equals("READ COMMITTED") ? StatementForms.ROW_LOCKING : StatementForms.LOCKING)
                 .addAll(StatementForms.DELTAS)
                 .build();
         assertThat(findViolations(Scenario.TWO_STATEMENTS, forms, scaleSampleCount(300), isolationLevel))

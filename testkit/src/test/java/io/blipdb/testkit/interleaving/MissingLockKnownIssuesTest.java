@@ -48,17 +48,6 @@ class MissingLockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "skip_locked_misses_new_rows", message = "the locked rows.*\\[\"9\"\\]")
-    void skipLockedSeesACommitAfterTheSnapshot() {
-        cluster.executeScript(first, "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT id FROM booking");
-        cluster.executeStatement(second, "INSERT INTO booking VALUES (1, 1, 7)");
-
-        Response read = cluster.executeStatement(first, "SELECT id FROM booking ORDER BY id FOR UPDATE SKIP LOCKED");
-
-        assertThat(read.listKeys()).as("the locked rows").containsExactly("1", "9");
-    }
-
-    @Test
     void skipLockedReturnsAFreeRowWhileLockTablesWaits() {
         cluster.executeScript(first, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE");
         cluster.executeScript(second, "BEGIN; SELECT id FROM event WHERE id = 3 FOR UPDATE");

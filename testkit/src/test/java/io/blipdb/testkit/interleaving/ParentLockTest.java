@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -55,7 +54,7 @@ class ParentLockTest {
         cluster.executeScript(writer, "BEGIN; " + write);
         cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN");
         CompletableFuture<Response> read =
-                startStatement(reader, "SELECT * FROM event WHERE " + condition + " FOR UPDATE");
+                cluster.startStatement(reader, "SELECT * FROM event WHERE " + condition + " FOR UPDATE");
         assertThat(read).isNotDone();
 
         cluster.executeScript(writer, "COMMIT");
@@ -98,7 +97,7 @@ class ParentLockTest {
     void writeOfAParentWaitsForItsUncommittedChild(String level, String start, String sql) {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "SET SESSION TRANSACTION ISOLATION LEVEL " + level + "; " + start);
-        CompletableFuture<Response> write = startStatement(reader, sql);
+        CompletableFuture<Response> write = cluster.startStatement(reader, sql);
         assertThat(write).isNotDone();
 
         cluster.executeScript(writer, "COMMIT");
@@ -111,7 +110,7 @@ class ParentLockTest {
     void salesThatInsertAChildAndThenUpdateItsParentDoNotDeadlock() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1); " + DECREMENT_PARENT);
-        CompletableFuture<Response> decrement = startStatement(writer, DECREMENT_PARENT);
+        CompletableFuture<Response> decrement = cluster.startStatement(writer, DECREMENT_PARENT);
 
         cluster.executeScript(reader, COUNT_CHILDREN + "; COMMIT");
 
@@ -120,15 +119,80 @@ class ParentLockTest {
                 .containsExactly("2");
     }
 
+    /** The decrement does not wait, as it would in InnoDB, where two such sales deadlock. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            READ COMMITTED  | SELECT COUNT(*) FROM booking WHERE event_id = 1
+            REPEATABLE READ | SELECT COUNT(*) FROM booking WHERE event_id = 1
+            READ COMMITTED  | SELECT COUNT(*) FROM event JOIN booking ON event_id = event.id
+            """)
+    void countByTheWriterOfAChildAndItsParentWaitsForOtherUncommittedChildren(String level, String query) {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(
+                reader,
+                "SET TRANSACTION ISOLATION LEVEL %s; BEGIN; INSERT INTO booking VALUES (2, 1); %s"
+                        .formatted(level, DECREMENT_PARENT));
+        cluster.executeScript(reader, "SELECT remaining FROM event WHERE id = 1");
+        CompletableFuture<Response> count = cluster.startStatement(reader, query);
+        assertThat(count).isNotDone();
+
+        cluster.executeScript(writer, "COMMIT");
+
+        assertThat(cluster.awaitResult(count).listKeys()).containsExactly("2");
+        cluster.executeScript(reader, "COMMIT");
+    }
+
     @Test
-    @ExpectedFailure(issue = "child_insert_ignores_parent_lock", message = "the error of the decrement.*but was: 0")
-    void decrementByTheWriterOfAChildWaitsForOtherUncommittedChildren() {
+    void writerOfAChildUpdatesAndReadsAParentThatIsAChildItself() {
+        cluster.executeScript(writer, """
+                CREATE TABLE venue (id INT PRIMARY KEY);
+                INSERT INTO venue VALUES (1), (2);
+                ALTER TABLE event ADD FOREIGN KEY (code) REFERENCES venue (id);
+                BEGIN;
+                """ + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1); " + DECREMENT_PARENT);
+
+        assertThat(cluster.tryStatement(reader, "SELECT * FROM event JOIN venue ON code = venue.id"))
+                .isZero();
+    }
+
+    @Test
+    void updateThatStoresTheCountOfChildrenWaitsForAnUncommittedOne() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1)");
+        CompletableFuture<Response> update =
+                cluster.startStatement(reader, "UPDATE event SET remaining = (" + COUNT_CHILDREN + ") WHERE id = 1");
+        assertThat(update).isNotDone();
 
-        assertThat(cluster.awaitResult(reader.submitStatement(DECREMENT_PARENT)).errorNumber())
-                .as("the error of the decrement")
-                .isEqualTo(1205);
+        cluster.executeScript(writer, "COMMIT");
+
+        assertThat(cluster.awaitResult(update).errorNumber()).isZero();
+        assertThat(cluster.executeScript(reader, "COMMIT; SELECT remaining FROM event WHERE id = 1")
+                        .listKeys())
+                .containsExactly("2");
+    }
+
+    @Test
+    void waitingCountPassesTheWriterOfAChildThatGoesOnToUpdateTheParent() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1); " + DECREMENT_PARENT);
+        CompletableFuture<Response> count = cluster.startStatement(reader, COUNT_CHILDREN);
+
+        CompletableFuture<Response> decrement = cluster.startStatement(writer, DECREMENT_PARENT);
+
+        assertThat(cluster.awaitResult(count).listKeys()).containsExactly("1");
+        cluster.executeScript(reader, "COMMIT");
+        assertThat(cluster.awaitResult(decrement).errorNumber()).isZero();
+        assertThat(cluster.executeScript(writer, "COMMIT; " + COUNT_CHILDREN).listKeys())
+                .containsExactly("2");
+    }
+
+    @Test
+    void updateAfterAnIgnoredInsertOfTheParentWaitsForItsUncommittedChild() {
+        cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
+        cluster.executeScript(reader, "BEGIN; INSERT IGNORE INTO event VALUES (1, 0, 1)");
+
+        assertThat(cluster.tryStatement(reader, DECREMENT_PARENT)).isEqualTo(1205);
     }
 
     @Test
@@ -146,7 +210,7 @@ class ParentLockTest {
     void writerOfAChildUpdatesTheParentForWhichAnotherWaits(String sql) {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN");
-        CompletableFuture<Response> waiter = startStatement(reader, sql);
+        CompletableFuture<Response> waiter = cluster.startStatement(reader, sql);
 
         cluster.executeScript(writer, DECREMENT_PARENT + "; COMMIT");
 
@@ -157,7 +221,7 @@ class ParentLockTest {
     void holderOfAnUpdatedParentLocksItWhileTheWriterOfAChildWaits() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN; INSERT INTO booking VALUES (2, 1); " + DECREMENT_PARENT);
-        CompletableFuture<Response> decrement = startStatement(writer, DECREMENT_PARENT);
+        CompletableFuture<Response> decrement = cluster.startStatement(writer, DECREMENT_PARENT);
 
         cluster.executeScript(reader, LOCK_PARENT + " NOWAIT; COMMIT");
 
@@ -169,7 +233,7 @@ class ParentLockTest {
     void childWaitsForTheUncommittedInsertOfItsParent(String endSql, int expectedError) {
         cluster.executeScript(reader, "BEGIN; INSERT INTO event VALUES (3, 10, 3)");
         cluster.executeScript(writer, "BEGIN");
-        CompletableFuture<Response> insert = startStatement(writer, "INSERT INTO booking VALUES (1, 3)");
+        CompletableFuture<Response> insert = cluster.startStatement(writer, "INSERT INTO booking VALUES (1, 3)");
 
         cluster.executeScript(reader, endSql);
 
@@ -188,7 +252,7 @@ class ParentLockTest {
             cluster.executeScript(reader, "BEGIN");
             CompletableFuture<Response> lock = reader.submitStatement(LOCK_PARENT);
             cluster.runUntil(() -> false, Duration.ofNanos(1000L * delayMicros));
-            CompletableFuture<Response> insert = startStatement(writer, INSERT_CHILD);
+            CompletableFuture<Response> insert = cluster.startStatement(writer, INSERT_CHILD);
 
             assertThat(cluster.awaitResult(lock).errorNumber()).isZero();
             assertThat(insert).isNotDone();
@@ -205,10 +269,11 @@ class ParentLockTest {
     void autocommitInsertIsNotStarvedByAlternatingParentLocks() {
         SimulatedConnection secondReader = cluster.openConnection(2);
         cluster.executeScript(reader, "BEGIN; " + LOCK_PARENT);
-        CompletableFuture<Response> insert = startStatement(writer, "INSERT INTO booking VALUES (1, 1), (2, 2)");
+        CompletableFuture<Response> insert =
+                cluster.startStatement(writer, "INSERT INTO booking VALUES (1, 1), (2, 2)");
         cluster.executeScript(secondReader, "BEGIN; SELECT id FROM d.event WHERE id = 2 FOR UPDATE");
         cluster.executeScript(reader, "COMMIT; BEGIN");
-        CompletableFuture<Response> laterLock = startStatement(reader, LOCK_PARENT);
+        CompletableFuture<Response> laterLock = cluster.startStatement(reader, LOCK_PARENT);
 
         cluster.executeScript(secondReader, "COMMIT");
 
@@ -223,7 +288,8 @@ class ParentLockTest {
                     FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE);
                 BEGIN;
                 INSERT INTO ticket VALUES (1, 1)""");
-        assertThat(startStatement(reader, "DELETE FROM event WHERE id = 1")).isNotDone();
+        assertThat(cluster.startStatement(reader, "DELETE FROM event WHERE id = 1"))
+                .isNotDone();
 
         assertThat(cluster.awaitResult(writer.submitStatement(DECREMENT_PARENT)).errorNumber())
                 .as("the error of UPDATE")
@@ -245,8 +311,8 @@ class ParentLockTest {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN");
 
-        assertThat(startStatement(reader, DECREMENT_PARENT).isDone()
-                        && startStatement(reader, LOCK_PARENT).isDone())
+        assertThat(cluster.startStatement(reader, DECREMENT_PARENT).isDone()
+                        && cluster.startStatement(reader, LOCK_PARENT).isDone())
                 .as("whether the reader holds the parent")
                 .isFalse();
     }
@@ -255,7 +321,8 @@ class ParentLockTest {
     void cascadeAfterAnUpdateWithoutChangesKeepsAnUncountedChild() {
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(reader, "BEGIN");
-        CompletableFuture<Response> update = startStatement(reader, "UPDATE event SET remaining = 10 WHERE id = 1");
+        CompletableFuture<Response> update =
+                cluster.startStatement(reader, "UPDATE event SET remaining = 10 WHERE id = 1");
         boolean isCountZero = update.isDone()
                 && cluster.executeScript(reader, COUNT_CHILDREN).listKeys().contains("0");
         cluster.executeScript(writer, "COMMIT");
@@ -272,12 +339,5 @@ class ParentLockTest {
         assertThat(cluster.executeScript(writer, COUNT_CHILDREN).listKeys())
                 .as("the committed children")
                 .containsExactly("1");
-    }
-
-    /** Returns once {@code sql} has ended or waits for a lock. */
-    private CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
-        CompletableFuture<Response> response = connection.submitStatement(sql);
-        cluster.runUntil(response::isDone, Duration.ofMillis(100));
-        return response;
     }
 }

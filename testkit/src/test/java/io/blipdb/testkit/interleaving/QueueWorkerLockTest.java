@@ -48,19 +48,6 @@ class QueueWorkerLockTest {
         assertWorkersSucceed(first, second);
     }
 
-    @Test
-    @ExpectedFailure(issue = "queue_worker_fails_for_lower_insert", message = "the error of the update.*1213")
-    void workerUpdatesItsJobAfterInsertOfLowerKey() {
-        SimulatedConnection worker = beginTransaction(0);
-        cluster.executeStatement(worker, LOCKING_READ);
-        cluster.executeScript(beginTransaction(1), "INSERT INTO job VALUES (4, 0); COMMIT");
-
-        assertThat(cluster.awaitResult(worker.submitStatement("UPDATE job SET done = 1 WHERE id = 5"))
-                        .errorNumber())
-                .as("the error of the update")
-                .isZero();
-    }
-
     /** {@code first} gets the index range and then needs job 1. {@code second} holds job 1 and waits for that range. */
     @ParameterizedTest
     @ValueSource(strings = {"REPEATABLE-READ", "SERIALIZABLE"})

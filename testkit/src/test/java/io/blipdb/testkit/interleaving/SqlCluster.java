@@ -124,6 +124,18 @@ final class SqlCluster implements AutoCloseable {
         return responses.getLast();
     }
 
+    /** Returns once {@code sql} has ended or waits for a lock. */
+    CompletableFuture<Response> startStatement(SimulatedConnection connection, String sql) {
+        CompletableFuture<Response> response = connection.submitStatement(sql);
+        runUntil(response::isDone, Duration.ofMillis(100));
+        return response;
+    }
+
+    /** Executes {@code sql}, and returns its error number, or 0. */
+    int tryStatement(SimulatedConnection connection, String sql) {
+        return awaitResult(connection.submitStatement(sql)).errorNumber();
+    }
+
     <T> T awaitResult(CompletableFuture<T> future) {
         checkState(waitUntil(future::isDone), "No response within %s: %s", TIMEOUT, cluster);
         return future.join();

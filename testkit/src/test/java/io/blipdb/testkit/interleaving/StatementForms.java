@@ -1,13 +1,14 @@
 package io.blipdb.testkit.interleaving;
 
 import com.google.common.collect.ImmutableList;
+import java.util.stream.Stream;
 
 /**
  * One example of each form of statement, on the few rows of {@link BookingSchema}, so that most pairs overlap. {@code
  * :me} is the number of the client, and {@code :key} the first value of the previous response, or 0.
  */
 final class StatementForms {
-    /** Statements that lock or write whatever they read, and so are serializable at every isolation level. */
+    /** Statements that lock or write whatever they read, and so are serializable above READ COMMITTED. */
     static final ImmutableList<String> LOCKING = splitLines("""
             SELECT buyer FROM seat WHERE run = :run AND id = 1 FOR UPDATE
             SELECT buyer FROM seat WHERE run = :run AND id = 3 FOR UPDATE
@@ -36,6 +37,20 @@ final class StatementForms {
             INSERT INTO hold VALUES (:run, :me, 1)
             INSERT INTO hold VALUES (:run, :me, 3)
             """);
+
+    /** Those of {@link #LOCKING} that depend on no absent key or rejected row, and so are serializable at every level. */
+    static final ImmutableList<String> ROW_LOCKING = LOCKING.stream()
+            .filter(form -> Stream.of(
+                            "id = 3 FOR UPDATE",
+                            "section = 1",
+                            "code = 20",
+                            "DESC LIMIT 1",
+                            "SET code",
+                            "(:run, 5, 1, 10",
+                            "INSERT IGNORE",
+                            "ON DUPLICATE KEY")
+                    .noneMatch(form::contains))
+            .collect(ImmutableList.toImmutableList());
 
     /** Guarded deltas, at SERIALIZABLE. The last one violates a CHECK, unless the one before it has run. */
     static final ImmutableList<String> DELTAS = splitLines("""

@@ -20,6 +20,10 @@ class UpdatedParentDeletionTest {
     private static final String UPDATE_PARENT =
             WRITE_OWN_CHILD + "UPDATE event SET remaining = remaining - 1 WHERE id = 1";
     private static final String COUNT_CHILDREN = "SELECT COUNT(*) FROM booking WHERE event_id = 1";
+
+    /** A plain count would wait for an uncommitted child. */
+    private static final String COUNT_FREE_CHILDREN = COUNT_CHILDREN + " FOR SHARE SKIP LOCKED";
+
     private static final String DELETE_PARENT = "DELETE FROM event WHERE id = 1";
 
     @AutoClose
@@ -40,7 +44,8 @@ class UpdatedParentDeletionTest {
         createSchema(primaryKey, action);
         cluster.executeScript(writer, "BEGIN; " + write);
         cluster.executeScript(deleter, UPDATE_PARENT + "; SELECT id FROM event WHERE id = 1 FOR UPDATE");
-        assertThat(cluster.executeScript(deleter, COUNT_CHILDREN).listKeys()).containsExactly("0");
+        assertThat(cluster.executeScript(deleter, COUNT_FREE_CHILDREN).listKeys())
+                .containsExactly("0");
         if (!deleteWaits) {
             cluster.executeScript(writer, "COMMIT");
         }
@@ -66,7 +71,8 @@ class UpdatedParentDeletionTest {
         createSchema("id", "CASCADE ON UPDATE CASCADE");
         cluster.executeScript(writer, "BEGIN; " + INSERT_CHILD);
         cluster.executeScript(deleter, WRITE_OWN_CHILD + "UPDATE event SET remaining = " + value + " WHERE id = 1");
-        assertThat(cluster.executeScript(deleter, COUNT_CHILDREN).listKeys()).containsExactly("0");
+        assertThat(cluster.executeScript(deleter, COUNT_FREE_CHILDREN).listKeys())
+                .containsExactly("0");
         cluster.executeScript(writer, "COMMIT");
 
         assertThat(cluster.awaitResult(deleter.submitStatement(sql)).errorNumber())
@@ -117,7 +123,7 @@ class UpdatedParentDeletionTest {
     void cascadeKeepsAChildThatHasLeftTheCertificationWindow() {
         createSchema("id", "CASCADE");
         cluster.executeScript(writer, "CREATE TABLE filler (id VARBINARY(3000) PRIMARY KEY); BEGIN; " + INSERT_CHILD);
-        cluster.executeScript(deleter, UPDATE_PARENT + "; " + COUNT_CHILDREN);
+        cluster.executeScript(deleter, UPDATE_PARENT + "; " + COUNT_FREE_CHILDREN);
         cluster.executeScript(writer, "COMMIT");
         for (int batchIndex = 0; batchIndex < 15; batchIndex++) {
             cluster.executeScript(writer, """

@@ -100,7 +100,7 @@ public record IndexScan(
         Transaction transaction = context.getTransaction();
         // As in a scan, SKIP LOCKED does not state that an omitted row is absent.
         LockMode absentKeyMode =
-                access.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? LockMode.PLAIN : LockMode.CERTIFIED_AFTER_INSERTS;
+                access.waitPolicy() == LockWaitPolicy.SKIP_LOCKED ? LockMode.PLAIN : LockMode.EXAMINED_AFTER_INSERTS;
         LockMode mode = omitsGapLocks(transaction) && transaction.getUncertified(key) == null
                 ? absentKeyMode
                 : access.lockMode();
@@ -119,15 +119,15 @@ public record IndexScan(
     private Cursor openRange(KeyRange range, boolean isReverse, StatementContext context) {
         Transaction transaction = context.getTransaction();
         LockMode gapMode = access.isSemiConsistent() && layout.getIndex().isPrimary()
-                ? LockMode.CERTIFIED
-                : LockMode.CERTIFIED_AFTER_INSERTS;
+                ? LockMode.EXAMINED
+                : LockMode.EXAMINED_AFTER_INSERTS;
         LockMode mode = omitsGapLocks(transaction) && access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED
                 ? gapMode
                 : access.lockMode();
         return transaction.scan(range.from(), range.to(), isReverse, getEntryMask(), mode, access.waitPolicy());
     }
 
-    /** As in InnoDB, a locking read at READ COMMITTED locks neither absent keys nor ranges. It certifies them. */
+    /** As in InnoDB, a locking read at READ COMMITTED locks neither absent keys nor ranges. */
     private boolean omitsGapLocks(Transaction transaction) {
         return access.isLocking() && transaction.getIsolationLevel() == IsolationLevel.READ_COMMITTED;
     }
@@ -161,11 +161,8 @@ public record IndexScan(
         if (isPoint || !access.isLocking()) {
             return transaction.get(key, columnMask, access.lockMode(), access.waitPolicy());
         }
-        if (access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED) {
-            // A row that fails the filter is not locked, but it must not come to pass the filter before the commit.
-            transaction.requireUnchanged(key, columnMask);
-        }
-        return transaction.getUncertified(key);
+        // A row that fails the filter is not locked.
+        return transaction.get(key, columnMask, LockMode.EXAMINED, access.waitPolicy());
     }
 
     /** Omits the end of a large row if the statement uses no column there. */
@@ -192,7 +189,10 @@ public record IndexScan(
         decoder.decode(key, value, frame, frameOffset);
         if (signedZeros != null && signedZeros.containsZero(frame, frameOffset)) {
             byte[] rowKey = layout.getPrimaryKey(key, value);
-            byte[] row = requireNonNull(context.getTransaction().get(rowKey, columnMask, LockMode.PLAIN));
+            byte[] row = requireNonNull(
+                    access.isLocking()
+                            ? fetchRow(rowKey, false, context.getTransaction())
+                            : context.getTransaction().get(rowKey, columnMask, LockMode.PLAIN));
             context.chargeStoredRow(row.length);
             signedZeros.getRowDecoder().decode(rowKey, row, frame, frameOffset);
         }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -116,6 +117,10 @@ public record Plan(
     public boolean excludesReferences() {
         return (hasLockingRead || kind == ExecutableStatement.Kind.WRITE)
                 && (dependencies == null || dependencies.hasParentTable());
+    }
+
+    public ChildKeyspaces getChildKeyspaces() {
+        return dependencies == null ? ChildKeyspaces.ALL : dependencies;
     }
 
     public boolean changesData() {

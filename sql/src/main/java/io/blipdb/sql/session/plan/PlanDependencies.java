@@ -1,34 +1,48 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a catalog from which a statement on base tables was planned. While they are unchanged, the plan serves
  * other catalog versions too, so a schema change does not make a node plan all of its statements again.
  */
-final class PlanDependencies {
+final class PlanDependencies implements ChildKeyspaces {
     private final List<QualifiedName> tableNames;
     private final List<Object> definitions;
-    private final boolean hasParentTable;
+    private final List<ResolvedForeignKey> incomingForeignKeys;
 
     PlanDependencies(List<QualifiedName> tableNames, Catalog catalog) {
         this.tableNames = tableNames;
         this.definitions = listDefinitions(tableNames, catalog);
-        this.hasParentTable = tableNames.stream()
+        this.incomingForeignKeys = tableNames.stream()
                 .flatMap(name -> Stream.ofNullable(catalog.findTable(name)))
-                .anyMatch(table -> !catalog.getIncomingForeignKeys(table).isEmpty());
+                .flatMap(table -> catalog.getIncomingForeignKeys(table).stream())
+                .toList();
     }
 
     /** Returns whether a foreign key refers to one of the tables. */
     boolean hasParentTable() {
-        return hasParentTable;
+        return !incomingForeignKeys.isEmpty();
+    }
+
+    @Override
+    public boolean isChild(int parentKeyspaceId, int keyspaceId) {
+        return incomingForeignKeys.stream()
+                .anyMatch(key -> hasKeyspace(key.parent(), parentKeyspaceId) && hasKeyspace(key.child(), keyspaceId));
+    }
+
+    private static boolean hasKeyspace(ResolvedForeignKey.@Nullable Side side, int keyspaceId) {
+        return side != null && side.table().getIndexes().stream().anyMatch(index -> index.keyspaceId() == keyspaceId);
     }
 
     boolean areUnchangedIn(Catalog catalog) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.session.temporary;
 
 import com.google.common.primitives.Ints;
+import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
@@ -153,6 +154,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     @Override
     public void setExcludesReferences(boolean excludesReferences) {
         replicated.setExcludesReferences(excludesReferences);
+    }
+
+    @Override
+    public void setChildKeyspaces(ChildKeyspaces childKeyspaces) {
+        replicated.setChildKeyspaces(childKeyspaces);
     }
 
     @Override

@@ -1,0 +1,111 @@
+package io.blipdb.replication.transaction;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.InsertLocks;
+import io.blipdb.replication.lock.ReferenceLocks;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inserts that a rollback has undone, and the references to their parents. They need no locks any more. The client has
+ * learned that their keys were absent and their parents present, which counts as a plain read.
+ */
+final class UndoneInserts {
+    /** The first reference to the parent {@code key}, by the statement that began with {@code writeCount} writes. */
+    private record Reference(byte[] key, int writeCount) {}
+
+    private final List<Reference> references = new ArrayList<>();
+    private final List<byte[]> undoneKeys = new ArrayList<>();
+
+    /** Those that the transaction may hold without a need. */
+    private final Set<Access> unusedLocks = new LinkedHashSet<>();
+
+    void recordReference(byte[] key, int statementStartWriteCount) {
+        references.add(new Reference(key, statementStartWriteCount));
+    }
+
+    /** Precedes the rollback of {@code writes}. */
+    void recordRollback(List<Write> writes) {
+        for (Write write : writes) {
+            if (write.previous() == null && write.entry().isInserted) {
+                undoneKeys.add(write.entry().key);
+            }
+        }
+    }
+
+    /** Forgets the inserts that were undone so far, which keep their locks. */
+    void clearInserts() {
+        undoneKeys.clear();
+    }
+
+    /** Turns the undone inserts into reads of {@code readKind}, or into nothing if that is null. Returns their entries. */
+    @CanIgnoreReturnValue
+    Set<TableEntry> convertInserts(TransactionTable table, @Nullable AccessKind readKind) {
+        if (undoneKeys.isEmpty()) {
+            return Set.of();
+        }
+        Set<TableEntry> entries = new LinkedHashSet<>();
+        for (byte[] key : undoneKeys) {
+            TableEntry entry = table.getEntry(key);
+            if (entry.write == null) {
+                entries.add(entry);
+                unusedLocks.add(InsertLocks.createInsertLock(key));
+                // An implicit lock has this form, also after it was made explicit.
+                unusedLocks.add(entry.createAccess(AccessKind.EXCLUSIVE, ColumnMask.ALL));
+            }
+        }
+        undoneKeys.clear();
+        convertAccesses(table, entries, AccessKind.WRITE, readKind);
+        return entries;
+    }
+
+    /** Like {@link #convertInserts}, for the references of the statements that a rollback has undone as a whole. */
+    void convertReferences(TransactionTable table, @Nullable AccessKind readKind) {
+        Set<TableEntry> entries = new LinkedHashSet<>();
+        while (!references.isEmpty() && references.getLast().writeCount() >= table.getWriteCount()) {
+            byte[] key = references.removeLast().key();
+            entries.add(table.getEntry(key));
+            unusedLocks.add(ReferenceLocks.createReferenceLock(key));
+        }
+        convertAccesses(table, entries, AccessKind.REFERENCE, readKind);
+    }
+
+    private static void convertAccesses(
+            TransactionTable table, Set<TableEntry> entries, AccessKind kind, @Nullable AccessKind readKind) {
+        entries.stream()
+                .mapToInt(entry -> table.findAccessIndex(entry, kind))
+                .filter(index -> index != TableEntry.NO_ACCESS)
+                .min()
+                .ifPresent(fromIndex -> table.replaceAccesses(fromIndex, (entry, access) -> {
+                    if (access.kind() != kind || !entries.contains(entry)) {
+                        return access;
+                    }
+                    return readKind == null ? null : entry.createAccess(readKind, ColumnMask.EXISTENCE);
+                }));
+    }
+
+    /** Returns the locks of the converted accesses, except those that another access in {@code table} needs. */
+    List<Access> takeUnusedLocks(TransactionTable table) {
+        if (unusedLocks.isEmpty()) {
+            return List.of();
+        }
+        List<Access> locks =
+                unusedLocks.stream().filter(lock -> !isNeeded(lock, table)).toList();
+        unusedLocks.clear();
+        return locks;
+    }
+
+    private static boolean isNeeded(Access lock, TransactionTable table) {
+        TableEntry entry = table.getEntry(lock.key());
+        List<AccessKind> kinds = lock.kind() == AccessKind.REFERENCE
+                ? List.of(AccessKind.REFERENCE)
+                : List.of(AccessKind.WRITE, AccessKind.EXCLUSIVE, AccessKind.SHARED, AccessKind.REFERENCE);
+        return kinds.stream().anyMatch(kind -> table.findAccessIndex(entry, kind) != TableEntry.NO_ACCESS);
+    }
+}

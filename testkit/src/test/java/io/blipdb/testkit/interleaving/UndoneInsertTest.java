@@ -1,0 +1,134 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An insert that a rollback has undone keeps no lock. What it has told its client counts as a plain read. */
+@Timeout(300)
+class UndoneInsertTest {
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection first = cluster.openConnection(0);
+    private final SimulatedConnection second = cluster.openConnection(1);
+
+    private static final String UNDONE_INSERT = "SAVEPOINT s; INSERT INTO ticket VALUES (2, 20, 5); ROLLBACK TO s";
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(first, """
+                CREATE DATABASE d;
+                USE d;
+                CREATE TABLE event (id INT PRIMARY KEY);
+                CREATE TABLE ticket (id INT PRIMARY KEY, event_id INT, buyer INT UNIQUE,
+                    FOREIGN KEY (event_id) REFERENCES event (id) ON DELETE CASCADE);
+                CREATE TABLE audit (id INT AUTO_INCREMENT PRIMARY KEY);
+                INSERT INTO event VALUES (10), (20);
+                INSERT INTO ticket VALUES (1, 10, 0);
+                SET transaction_isolation = 'READ-COMMITTED'""");
+        cluster.executeScript(second, "USE d; SET innodb_lock_wait_timeout = 1; BEGIN");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            READ-COMMITTED  | DELETE FROM event WHERE id = 20        | 0
+            READ-COMMITTED  | INSERT INTO ticket VALUES (2, 10, 6)   | 0
+            READ-COMMITTED  | INSERT INTO ticket VALUES (3, 10, 5)   | 0
+            REPEATABLE-READ | INSERT INTO ticket VALUES (2, 20, 5)   | 0
+            SERIALIZABLE    | SELECT * FROM ticket FOR UPDATE NOWAIT | 0
+            SERIALIZABLE    | DELETE FROM event WHERE id = 20        | 1213
+            SERIALIZABLE    | INSERT INTO ticket VALUES (2, 10, 6)   | 1213
+            """)
+    void rollbackToASavepointReleasesTheLocksOfAnInsert(String level, String sql, int expectedCommitError) {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = '%s'; BEGIN; INSERT INTO event VALUES (30); %s"
+                        .formatted(level, UNDONE_INSERT));
+
+        assertThat(cluster.tryStatement(second, sql)).isZero();
+
+        cluster.executeScript(second, "COMMIT");
+        assertThat(cluster.tryStatement(first, "COMMIT")).isEqualTo(expectedCommitError);
+    }
+
+    @Test
+    void rollbackToASavepointReleasesAGeneratedKeyOnItsNode() {
+        SimulatedConnection neighbor = cluster.openConnection(0);
+        cluster.executeScript(first, "INSERT INTO audit VALUES (); BEGIN; SAVEPOINT s");
+        long id = cluster.executeScript(first, "INSERT INTO audit VALUES ()").insertId();
+        cluster.executeScript(first, "ROLLBACK TO s");
+        cluster.executeScript(neighbor, "SET innodb_lock_wait_timeout = 1; BEGIN");
+
+        assertThat(cluster.tryStatement(neighbor, "INSERT INTO d.audit VALUES (" + id + ")"))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO ticket VALUES (3, 20, 6)         | DO 0                                 | DELETE FROM event WHERE id = 20
+            INSERT INTO ticket VALUES (3, 20, 6)         | DO 0                                 | SELECT * FROM event WHERE id = 20 FOR UPDATE
+            SELECT * FROM ticket WHERE id = 2 FOR UPDATE | DO 0                                 | INSERT INTO ticket VALUES (2, 10, 7)
+            DO 0                                         | INSERT INTO ticket VALUES (2, 20, 5) | INSERT INTO ticket VALUES (2, 10, 7)
+            DO 0                                         | INSERT INTO ticket VALUES (2, 20, 5) | SELECT * FROM event WHERE id = 20 FOR UPDATE
+            """)
+    void lockThatAnotherStatementNeedsStays(String before, String after, String sql) {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = 'SERIALIZABLE'; BEGIN; %s; %s; %s"
+                        .formatted(before, UNDONE_INSERT, after));
+
+        assertThat(cluster.tryStatement(second, sql)).isEqualTo(1205);
+    }
+
+    @Test
+    void replayKeepsTheLockOfAKeyThatWasInsertedAgain() {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = 'SERIALIZABLE'; BEGIN; SELECT MIN(id) FROM event WHERE id % 10 = 1; "
+                        + UNDONE_INSERT + "; INSERT INTO ticket VALUES (2, 20, 5)");
+        cluster.executeScript(second, "INSERT INTO event VALUES (30); COMMIT; BEGIN");
+        CompletableFuture<Response> insert = cluster.startStatement(second, "INSERT INTO ticket VALUES (2, 10, 7)");
+
+        cluster.executeScript(first, "SELECT * FROM event WHERE id = 30 FOR UPDATE");
+
+        assertThat(insert).isNotDone();
+        cluster.executeScript(first, "COMMIT");
+        assertThat(cluster.awaitResult(insert).errorNumber()).isEqualTo(1062);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INSERT IGNORE, 0", "INSERT, 1062"})
+    void primaryKeyOfARejectedRowIsInsertedByAnotherTransaction(String verb, int expectedError) {
+        cluster.executeScript(first, "BEGIN");
+        assertThat(cluster.tryStatement(first, verb + " INTO ticket VALUES (2, 20, 0)"))
+                .isEqualTo(expectedError);
+
+        assertThat(cluster.tryStatement(second, "INSERT INTO ticket VALUES (2, 10, 7)"))
+                .isZero();
+
+        cluster.executeScript(second, "COMMIT");
+        cluster.executeScript(first, "INSERT INTO event VALUES (30); COMMIT");
+    }
+
+    @Test
+    void upsertWaitsForTheUncommittedInsertOfItsPrimaryKey() {
+        cluster.executeScript(second, "INSERT INTO ticket VALUES (2, 10, 7)");
+        cluster.executeScript(first, "BEGIN");
+        CompletableFuture<Response> upsert = cluster.startStatement(
+                first, "INSERT INTO ticket VALUES (2, 10, 0) ON DUPLICATE KEY UPDATE event_id = 20");
+
+        cluster.executeScript(second, "COMMIT");
+
+        assertThat(cluster.awaitResult(upsert).errorNumber()).isZero();
+        assertThat(cluster.executeScript(first, "COMMIT; SELECT id FROM ticket WHERE event_id = 20")
+                        .listKeys())
+                .containsExactly("2");
+    }
+}
