@@ -13,13 +13,13 @@ public enum Channel {
      * possible they bypass the group's thread and connections, so they may be delivered on another thread.
      */
     FULL_COPY_CHUNKS,
-    /** Small messages about client connections, from cluster version 3. */
+    /** Small messages about client connections. */
     SESSIONS,
-    /** Reports of disk space and heap, only for members that support cluster version 3. */
+    /** Reports of disk space and heap. */
     RESOURCES,
-    /** Each member's traffic during the last second, for the status page, from cluster version 3. */
+    /** Each member's traffic during the last second, for the status page. */
     TRAFFIC,
-    /** Small reports that a member has prepared for a {@link Delivery.Preview}, from cluster version 3. */
+    /** Small reports that a member has prepared for a {@link Delivery.Preview}. */
     PREVIEWS,
     /** Reports of what the archives hold, and the entries that one lacks, from cluster version 5. */
     ARCHIVE

@@ -43,7 +43,7 @@ public interface Group {
     /**
      * Like {@link #broadcastInBackground}, in two steps: members receive {@code payload} as a {@link Delivery.Preview}, and the
      * message takes its position in the order once {@code trailer} completes normally, with a few bytes. Until then this
-     * member's other background or fragmented messages wait. It needs cluster version 3. A group may omit both steps.
+     * member's other background or fragmented messages wait. A group may omit both steps.
      */
     default void broadcastWithTrailer(byte[] payload, CompletableFuture<byte[]> trailer, Object context) {
         broadcastInBackground(payload, context);
@@ -76,6 +76,12 @@ public interface Group {
      * once the votes follow the new list, which waits for the newcomer to catch up.
      */
     CompletableFuture<Void> reconfigure(List<Member> members);
+
+    /**
+     * Accuses the members of {@code memberMask}, one bit per id, as if they had been unreachable for the eviction timeout. They
+     * stay outside the view while a quorum does so. Each call replaces the previous one.
+     */
+    default void accuseMembers(long memberMask) {}
 
     /** Hands over the sequencer role and leaves the view before a shutdown. Completes within a few seconds. */
     CompletableFuture<Void> leave();

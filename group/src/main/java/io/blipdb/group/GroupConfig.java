@@ -12,6 +12,7 @@ import java.util.List;
  *     overrides their addresses.
  * @param handoverTimeout how long the sequencer may be silent or slow before a quorum replaces it
  * @param evictionTimeout how long a member may be unreachable before it leaves the view
+ * @param versions what the member advertises; only the simulation of an earlier release changes it
  */
 public record GroupConfig(
         int localId,
@@ -19,7 +20,8 @@ public record GroupConfig(
         Duration handoverTimeout,
         Duration evictionTimeout,
         StartMode startMode,
-        BufferLimits bufferLimits) {
+        BufferLimits bufferLimits,
+        VersionRange versions) {
     public static final Duration DEFAULT_HANDOVER_TIMEOUT = Duration.ofMillis(100);
     public static final Duration DEFAULT_EVICTION_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_HANDOVER_TIMEOUT_MILLIS = 40;
@@ -46,7 +48,7 @@ public record GroupConfig(
             Duration handoverTimeout,
             Duration evictionTimeout,
             StartMode startMode) {
-        this(localId, members, handoverTimeout, evictionTimeout, startMode, BufferLimits.MAX);
+        this(localId, members, handoverTimeout, evictionTimeout, startMode, BufferLimits.MAX, VersionRange.SUPPORTED);
     }
 
     public static GroupConfig createDefault(int localId, List<Member> members) {

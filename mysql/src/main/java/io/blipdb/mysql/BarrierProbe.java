@@ -32,9 +32,11 @@ final class BarrierProbe {
                 lastDurationNanos = eventLoop.ticker().nanoTime() - startNanos;
             });
         }
+        // Routers compare the latency of primary nodes, and a node without clients would make the others seem to lag.
+        boolean isAwaitingUpgrade = channels.isAwaitingUpgrade();
         return new Heartbeat(
-                isPrimary,
-                isDraining || channels.isAwaitingUpgrade(),
+                isPrimary && !isAwaitingUpgrade,
+                isDraining || isAwaitingUpgrade,
                 lastDurationNanos,
                 nowNanos - startNanos,
                 System.nanoTime() - START_NANOS);

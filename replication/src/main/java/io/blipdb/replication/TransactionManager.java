@@ -24,6 +24,9 @@ public interface TransactionManager {
      */
     Transaction beginLocalRead();
 
+    /** Blocks until the local store holds every acknowledged commit. Unlike a transaction, it works at any cluster version. */
+    void awaitAcknowledgedCommits();
+
     /** Returns the catalog version of the latest local snapshot. */
     long getLocalCatalogVersion();
 
@@ -47,7 +50,7 @@ public interface TransactionManager {
     /** Returns the id that a restore from a backup, or a forced recovery, replaces. */
     long getClusterId();
 
-    /** Returns whether this node is in the primary component. */
+    /** Returns whether this node is in the primary component, and the cluster has the version of this release. */
     boolean isPrimary();
 
     /**

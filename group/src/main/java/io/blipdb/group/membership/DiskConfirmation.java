@@ -1,7 +1,6 @@
 package io.blipdb.group.membership;
 
 import io.blipdb.group.GroupEvent;
-import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Session;
@@ -30,15 +29,6 @@ public final class DiskConfirmation {
         this.peers = context.peers();
         this.deliverer = deliverer;
         this.primaryTracker = primaryTracker;
-    }
-
-    /** Release 0.1.0 trusts every intact log and drops unconfirmed frames, so its peers must do the same. */
-    public void onStatus(Peer sender) {
-        if (!replica.isConfirmed()
-                && sender.getStatus().supportedVersions().newest() < VersionRange.VERSION_3
-                && replica.getMembership().clusterVersion() < VersionRange.VERSION_3) {
-            replica.confirmDisk();
-        }
     }
 
     public void onTick() {

@@ -21,6 +21,7 @@ public final class FailureDetector {
     private final ConditionTimer quorumTimer;
     private long quorumContactNanos;
     private long unreachableMask;
+    private long accusedMask;
     private long everReachedMask;
 
     public FailureDetector(NodeContext context) {
@@ -33,7 +34,12 @@ public final class FailureDetector {
 
     /** Returns the members that this one accuses, one bit per id. */
     public long getUnreachableMask() {
-        return unreachableMask;
+        return unreachableMask | accusedMask;
+    }
+
+    /** See {@link io.blipdb.group.Group#accuseMembers}. */
+    public void setAccusedMask(long memberMask) {
+        accusedMask = memberMask;
     }
 
     boolean hasLostQuorum() {

@@ -15,6 +15,7 @@ import io.blipdb.group.state.Replica;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +81,11 @@ public final class MembershipPlanner {
         if (membership.isJoint()) {
             return growthLimiter.planAfterJoint(membership);
         }
-        int commonVersion = peers.findCommonVersion();
-        if (membership.clusterVersion() < commonVersion) {
+        int newestVersion = context.config().versions().newest();
+        if (membership.clusterVersion() < newestVersion && isViewUpgraded(membership, newestVersion)) {
             return membership
                     .withInferredFormerMembers(context.config().members())
-                    .withClusterVersion(commonVersion);
+                    .withClusterVersion(newestVersion);
         }
         VoterSet planned = voterPlanner.planVoters(membership);
         if (!planned.equals(current)) {
@@ -96,6 +97,18 @@ public final class MembershipPlanner {
                         context.timeouts().settleNanos())
                 ? membership.withNextView(sessions).withEvidence(evidencePlanner.planEvidence(membership))
                 : null;
+    }
+
+    /** The view admits only the messages of its sessions, so none of an earlier release follows the version change. */
+    private boolean isViewUpgraded(Membership membership, int newestVersion) {
+        Predicate<Peer> isUpgraded = peer -> peer.isInContact()
+                && peer.getStatus().supportedVersions().newest() >= newestVersion
+                && peer.getStatus().sessionId() != Session.NONE
+                && peer.getStatus().sessionId()
+                        == membership.getSession(peer.getId()).sessionId();
+        return peers.isQuorum(isUpgraded)
+                && membership.sessions().stream()
+                        .allMatch(session -> isUpgraded.test(peers.getPeer(session.memberId())));
     }
 
     /** A removed member stays while it votes: it may be the only one to serve, and a view is what confirms its disk. */

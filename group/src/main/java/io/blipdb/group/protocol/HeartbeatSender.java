@@ -88,6 +88,6 @@ final class HeartbeatSender {
                 components.deliverer.getAppliedSeqno(),
                 primaryTracker.getSessionId(),
                 components.failureDetector.getUnreachableMask(),
-                VersionRange.SUPPORTED);
+                components.context.config().versions());
     }
 }

@@ -30,6 +30,7 @@ final class MessageDispatcher {
         if (frame == null
                 || senderId == context.config().localId()
                 || !components.isIncarnationDurable()
+                || !context.messenger().getReleaseFilter().admitMessage(senderId, frame.message())
                 || !components.clusterIdGuard.admitFrame(senderId, frame)) {
             return;
         }
@@ -100,7 +101,6 @@ final class MessageDispatcher {
         components.rollbackGuard.onEcho(sender, heartbeat.echo());
         components.rollbackGuard.onReport(heartbeat.rollbackReport());
         components.rollbackGuard.onStatus(sender);
-        components.diskConfirmation.onStatus(sender);
         components.election.onStatus(sender);
         components.commitTracker.onStatus(sender);
     }

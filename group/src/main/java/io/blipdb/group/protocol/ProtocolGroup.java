@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     private final TransferPath transferPath;
     private final Executor coreThread;
     private final Function<DeliveryPosition, NodeContext> contextLoader;
+    private final AtomicLong accusedMask = new AtomicLong();
     private @Nullable ProtocolCore core;
     private volatile GroupStatus status;
 
@@ -227,6 +229,13 @@ public final class ProtocolGroup implements Group, HostedProtocol {
             }
         });
         return result;
+    }
+
+    @Override
+    public void accuseMembers(long memberMask) {
+        if (accusedMask.getAndSet(memberMask) != memberMask) {
+            coreThread.execute(() -> getComponents().failureDetector.setAccusedMask(accusedMask.get()));
+        }
     }
 
     /** Takes the operator's word that the local disk was not rolled back, so that its vote counts fully. */

@@ -17,18 +17,24 @@ public final class Messenger {
     private final Transport transport;
     private final Replica replica;
     private final Peers peers;
+    private final ReleaseFilter releaseFilter;
     private final Deque<Message> localMessages = new ArrayDeque<>();
 
     Messenger(Transport transport, Replica replica, Peers peers) {
         this.transport = transport;
         this.replica = replica;
         this.peers = peers;
+        this.releaseFilter = new ReleaseFilter(replica);
+    }
+
+    public ReleaseFilter getReleaseFilter() {
+        return releaseFilter;
     }
 
     public void sendMessage(int memberId, Message message) {
         if (peers.getPeer(memberId).isLocal()) {
             localMessages.add(message);
-        } else {
+        } else if (releaseFilter.isAdmitted(memberId)) {
             transport.send(memberId, classifyMessage(message), encodeMessage(message));
         }
     }
@@ -38,7 +44,7 @@ public final class Messenger {
         for (Peer peer : peers.getRemotes()) {
             memberMask |= filter.test(peer) ? 1L << peer.getId() : 0;
         }
-        transport.multicast(memberMask, classifyMessage(message), encodeMessage(message));
+        transport.multicast(releaseFilter.filterMembers(memberMask), classifyMessage(message), encodeMessage(message));
     }
 
     public byte[] encodeMessage(Message message) {
@@ -50,7 +56,7 @@ public final class Messenger {
     }
 
     public void sendBulkFrame(long memberMask, byte[] frame) {
-        transport.multicast(memberMask, TrafficClass.BULK, frame);
+        transport.multicast(releaseFilter.filterMembers(memberMask), TrafficClass.BULK, frame);
     }
 
     public boolean isWritable(int memberId) {

@@ -234,30 +234,14 @@ public final class Peers {
         foundingPermitted = true;
     }
 
-    /** Returns the newest cluster version that every member of the log supports, which is 1 while one is absent. */
-    public int findCommonVersion() {
-        return findCommonVersion(Peer::isHeard);
-    }
-
     /** Every founder has reported its versions with its promise, even if it has been silent since. */
     public int findFoundingVersion() {
-        return findCommonVersion(_ -> true);
-    }
-
-    private int findCommonVersion(Predicate<Peer> isPresent) {
-        int version = VersionRange.SUPPORTED.newest();
-        for (Member member : replica.getMembership().listAllMembers()) {
-            Peer peer = peersById[member.id()];
-            if (!peer.isLocal()) {
-                version = Math.min(
-                        version,
-                        isPresent.test(peer)
-                                ? peer.getStatus().supportedVersions().newest()
-                                : 0);
-            }
-        }
-        // No log has version 2, although release 0.1.0 advertises it.
-        return version < VersionRange.VERSION_3 ? VersionRange.VERSION_1 : version;
+        return replica.getMembership().listAllMembers().stream()
+                .map(member -> peersById[member.id()])
+                .filter(peer -> !peer.isLocal())
+                .mapToInt(peer -> peer.getStatus().supportedVersions().newest())
+                .filter(version -> version != VersionRange.UNKNOWN.newest())
+                .reduce(config.versions().newest(), Math::min);
     }
 
     public long findHighestCommittedSeqno() {
@@ -286,9 +270,7 @@ public final class Peers {
         }
         connectedMembership = membership;
         transport.requireClusterVersion(
-                membership.clusterId() == Membership.NO_CLUSTER
-                        ? VersionRange.SUPPORTED.oldest()
-                        : membership.clusterVersion());
+                Math.max(VersionRange.OLDEST_PEER_VERSION, ReleaseFilter.getRequiredVersion(membership)));
         Map<Integer, Member> merged = mergeMembers(membership);
         if (!merged.equals(membersById)) {
             membersById = merged;

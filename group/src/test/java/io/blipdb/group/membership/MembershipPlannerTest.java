@@ -85,15 +85,33 @@ class MembershipPlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1", "3, 3", "4, 4", "5, 5", "200, 5"})
-    void clusterMovesToTheNewestVersionThatAllMembersSupport(int newestVersion, int expectedVersion) {
-        Membership oldest = member.replica.getMembership().withClusterVersion(VersionRange.VERSION_1);
-        member.replica.appendEntry(new LogEntry(2, member.replica.getPromisedEpoch(), MembershipCodec.encode(oldest)));
-        member.getState(4).supportedVersions = new VersionRange(1, newestVersion);
+    @CsvSource({"1, 4, 1", "4, 4, 4", "1, 5, 5", "4, 5, 5", "4, 200, 5"})
+    void versionRisesOnlyIfAllMembersOfTheViewSupportIt(int version, int newestOfPeer, int expectedVersion) {
+        appendVersion(version);
+        member.getState(4).supportedVersions = new VersionRange(1, newestOfPeer);
 
         commitAndPlan();
 
         assertThat(member.replica.getMembership().clusterVersion()).isEqualTo(expectedVersion);
+    }
+
+    @Test
+    void versionRisesOnceTheMembersOfAnEarlierReleaseHaveLeftTheView() {
+        appendVersion(VersionRange.VERSION_4);
+        member.getState(4).supportedVersions = new VersionRange(1, VersionRange.VERSION_4);
+        commitAndPlan();
+        accuseMembers(3, 1 << 4);
+        member.runForMillis(500, planner::onTick);
+        assertThat(member.replica.getMembership().clusterVersion()).isEqualTo(VersionRange.VERSION_4);
+
+        commitAndPlan();
+
+        assertThat(member.replica.getMembership().clusterVersion()).isEqualTo(VersionRange.CURRENT_VERSION);
+    }
+
+    private void appendVersion(int version) {
+        Membership earlier = member.replica.getMembership().withClusterVersion(version);
+        member.replica.appendEntry(new LogEntry(2, member.replica.getPromisedEpoch(), MembershipCodec.encode(earlier)));
     }
 
     private void accuseMembers(int accuserCount, long memberMask) {

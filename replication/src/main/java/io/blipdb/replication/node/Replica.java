@@ -6,9 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Group;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.DeltaEvaluator;
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.PeerMessenger;
-import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -99,9 +97,7 @@ public final class Replica implements AutoCloseable {
      */
     public long createBackup(Path directory) {
         checkArgument(!Files.exists(directory), "The backup directory %s already exists", directory);
-        try (Transaction barrier = getTransactionManager().begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-            BlockingTransactions.awaitCompletion(barrier.beginStatement());
-        }
+        getTransactionManager().awaitAcknowledgedCommits();
         awaitResult(core.flushStore());
         return store.createCheckpoint(directory).seqno();
     }

@@ -31,6 +31,7 @@ import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.ReadBarrier;
 import io.blipdb.replication.transaction.MemoryBudget;
 import io.blipdb.replication.transaction.TransactionServices;
+import io.blipdb.replication.upgrade.DrainedMemberDetector;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.replication.verification.ReplicaVerifier;
 import io.blipdb.storage.Store;
@@ -69,6 +70,7 @@ public final class ReplicaCore {
     private final ReplicaVerifier verifier;
     private final FullCopyService fullCopies;
     private final ChannelService channels;
+    private final DrainedMemberDetector drainedMembers;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
     private final GroupPeerMessenger archiveMessenger;
@@ -130,6 +132,7 @@ public final class ReplicaCore {
         verifier = new ReplicaVerifier(group, appliedState, workers, ticker);
         channels = new ChannelService(
                 group, applier::getChannels, services.barrier()::awaitBarrier, appliedState::getClusterVersion, ticker);
+        drainedMembers = new DrainedMemberDetector(group);
         fullCopies = new FullCopyService(new FullCopyContext(
                 group,
                 store,
@@ -189,6 +192,7 @@ public final class ReplicaCore {
             services.locks().onTick(appliedState);
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
+            drainedMembers.onTick();
             services.resources().onTick(fullCopies.isReceiving());
             if (!appliedState.isPrimary()) {
                 services.committer().abandonBroadcastCommits();
@@ -285,6 +289,7 @@ public final class ReplicaCore {
 
         @Override
         public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
+            drainedMembers.recordMessage(senderId, channel);
             switch (channel) {
                 case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleHeartbeat, senderId, payload);
                 case FULL_COPY, FULL_COPY_CHUNKS ->

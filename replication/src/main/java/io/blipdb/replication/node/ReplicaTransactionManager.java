@@ -3,6 +3,7 @@ package io.blipdb.replication.node;
 import com.google.common.collect.SetMultimap;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.HotKey;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockWait;
@@ -48,6 +49,11 @@ record ReplicaTransactionManager(
     @Override
     public Transaction beginLocalRead() {
         return ReplicatedTransaction.beginLocalRead(services);
+    }
+
+    @Override
+    public void awaitAcknowledgedCommits() {
+        BlockingTransactions.awaitCompletion(services.barrier().awaitBarrier(Runnable::run));
     }
 
     @Override

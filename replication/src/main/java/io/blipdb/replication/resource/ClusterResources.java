@@ -5,7 +5,6 @@ import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.resource.WriteLimits.Limit;
 import io.blipdb.storage.DiskSpace;
 import java.util.ArrayList;
@@ -95,9 +94,7 @@ public final class ClusterResources {
         reports.put(group.getLocalMemberId(), report);
         byte[] payload = report.encode();
         for (MemberStatus status : group.getStatus().listAllMembers()) {
-            if (status.member().id() != group.getLocalMemberId()
-                    && status.reachable()
-                    && status.supportedVersions().newest() >= VersionRange.VERSION_3) {
+            if (status.member().id() != group.getLocalMemberId() && status.reachable()) {
                 group.send(status.member().id(), Channel.RESOURCES, payload);
             }
         }
@@ -135,11 +132,7 @@ public final class ClusterResources {
         if (heapBytes != null) {
             return new Limit(name, heapBytes);
         }
-        VersionRange versions = status.supportedVersions();
-        // A release that sends no reports requires equal heaps.
-        return versions.equals(VersionRange.UNKNOWN) || versions.newest() >= VersionRange.VERSION_3
-                ? new Limit(name + ", which is assumed until it is heard", Math.min(UNKNOWN_HEAP_BYTES, localHeapBytes))
-                : new Limit(name, localHeapBytes);
+        return new Limit(name + ", which is assumed until it is heard", Math.min(UNKNOWN_HEAP_BYTES, localHeapBytes));
     }
 
     /**

@@ -111,8 +111,8 @@ public final class AppliedState implements AutoCloseable {
 
     /** Completes {@code waiters} once {@code seqno} is applied, through {@code completions} if it already is. */
     public synchronized void awaitSeqno(long seqno, List<Waiter> waiters, CompletionBatch completions) {
-        if (!isPrimary()) {
-            completions.addCompletions(waiters, createRefusal());
+        if (!primary) {
+            completions.addCompletions(waiters, createNotPrimaryException());
         } else if (seqno <= latest.getSeqno()) {
             completions.addCompletions(waiters, null);
         } else {

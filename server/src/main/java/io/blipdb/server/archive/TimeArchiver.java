@@ -1,9 +1,6 @@
 package io.blipdb.server.archive;
 
 import io.blipdb.group.Group;
-import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.IsolationLevel;
-import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import java.io.IOException;
@@ -28,8 +25,8 @@ final class TimeArchiver extends ArchiveTask {
     @Override
     boolean appendRecords() throws IOException {
         long startMillis = System.currentTimeMillis();
-        try (Transaction barrier = transactions.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-            BlockingTransactions.awaitCompletion(barrier.beginStatement());
+        try {
+            transactions.awaitAcknowledgedCommits();
         } catch (TransactionException notPrimary) {
             return false;
         }

@@ -1,6 +1,7 @@
 package io.blipdb.server.command;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.server.admin.ControlClient;
@@ -9,6 +10,7 @@ import io.blipdb.server.config.MemberSpecification;
 import io.blipdb.server.monitor.NodeStatus;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,9 +31,15 @@ public final class MemberCommand {
         boolean excludesEarlierSnapshots;
     }
 
+    /** Under load no member has applied everything, so it has caught up if it has what was committed this long ago. */
+    private static final Duration MAX_LAG = Duration.ofMillis(300);
+
     @Command(name = "list", description = "Show the configured members as one node sees them.")
     void listMembers(@Mixin ConfigOption configOption) throws IOException {
-        NodeStatus status = configOption.connectToNode().fetchStatus();
+        ControlClient client = configOption.connectToNode();
+        long earlierSeqno = client.fetchStatus().committedSeqno();
+        Uninterruptibles.sleepUninterruptibly(MAX_LAG);
+        NodeStatus status = client.fetchStatus();
         TextTable table = new TextTable(
                 "ID",
                 "NAME",
@@ -43,6 +51,7 @@ public final class MemberCommand {
                 "REACHABLE",
                 "SEQUENCER",
                 "APPLIED SEQNO",
+                "CAUGHT UP",
                 "CLUSTER VERSIONS");
         for (MemberState state : status.members()) {
             Member member = state.member();
@@ -57,6 +66,7 @@ public final class MemberCommand {
                     state.reachable(),
                     member.name().equals(status.sequencer()),
                     state.appliedSeqno(),
+                    state.voting() && state.inView() && state.reachable() && state.appliedSeqno() >= earlierSeqno,
                     state.supportedVersions().equals(VersionRange.UNKNOWN) ? "unknown" : state.supportedVersions());
         }
         table.printRows();

@@ -2,6 +2,7 @@ package io.blipdb.server.config;
 
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.StartMode;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.HeapBudget;
 import io.blipdb.storage.rocks.Compression;
 import java.net.InetSocketAddress;
@@ -69,6 +70,7 @@ public record NodeConfig(
                 handoverTimeout,
                 evictionTimeout,
                 startMode,
-                HeapBudget.PROCESS.getGroupBufferLimits());
+                HeapBudget.PROCESS.getGroupBufferLimits(),
+                VersionRange.SUPPORTED);
     }
 }

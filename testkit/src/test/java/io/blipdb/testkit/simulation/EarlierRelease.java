@@ -1,5 +1,6 @@
 package io.blipdb.testkit.simulation;
 
+import io.blipdb.group.Group;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Frame;
@@ -31,6 +32,11 @@ final class EarlierRelease implements Variant {
     /** Requests {@code members} as that release does, without any limit. Earlier requests must be committed. */
     void requestMembers(List<Member> members) {
         request = new Message.Reconfiguration(request == null ? 0 : request.baseVersion() + 1, members, false);
+    }
+
+    @Override
+    public Group decorateGroup(Group group) {
+        return new ServingGroup(group);
     }
 
     @Override

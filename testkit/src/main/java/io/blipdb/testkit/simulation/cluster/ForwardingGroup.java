@@ -91,6 +91,11 @@ public class ForwardingGroup implements Group {
     }
 
     @Override
+    public void accuseMembers(long memberMask) {
+        delegate.accuseMembers(memberMask);
+    }
+
+    @Override
     public GroupStatus getStatus() {
         return delegate.getStatus();
     }

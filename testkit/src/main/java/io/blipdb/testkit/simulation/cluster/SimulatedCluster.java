@@ -3,6 +3,7 @@ package io.blipdb.testkit.simulation.cluster;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.BufferLimits;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
@@ -83,7 +84,9 @@ public final class SimulatedCluster implements AutoCloseable {
                 members,
                 GroupConfig.DEFAULT_HANDOVER_TIMEOUT,
                 context.profile().evictionTimeout(),
-                context.variant().decorateStartMode(startMode)));
+                context.variant().decorateStartMode(startMode),
+                BufferLimits.MAX,
+                context.variant().getVersions(node.getId())));
     }
 
     /** Returns the members according to the running node that has applied the most. */

@@ -2,6 +2,7 @@ package io.blipdb.testkit.simulation.cluster;
 
 import io.blipdb.group.Group;
 import io.blipdb.group.StartMode;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.state.Witness;
 import io.blipdb.group.transport.TransportListener;
@@ -25,6 +26,11 @@ public interface Variant {
 
     default StartMode decorateStartMode(StartMode startMode) {
         return startMode;
+    }
+
+    /** Returns the cluster versions of the release with which a process of {@code nodeId} starts. */
+    default VersionRange getVersions(int nodeId) {
+        return VersionRange.SUPPORTED;
     }
 
     default Group decorateGroup(Group group) {
