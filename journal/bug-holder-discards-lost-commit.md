@@ -33,3 +33,9 @@ must truncate them and rejoin by itself, as after any crash of a sequencer, and 
 acknowledgement would only move the gap to the members outside that round, and double the latency.
 
 `SimulatedRollbackTest.rebootedHolderOfALostCommitThatItsHintLacksStops` is expected to fail.
+
+## Closed as an assumption
+
+The remaining case needs a commit that is already lost outside the assumptions, and looks like the unfinished tail of every power loss. Stopping there would need an operator after each one.
+`blipdb node show-discarded` now prints the saved entries as rows. It decodes them in the command's process, with the running node's table definitions and any in the file, so a large file costs the node no heap.
+A key under a collation cannot be decoded, so a deletion shows the row that the cluster still has. `RestartAuthorityTest` loses seven commits on real processes, and reads them back.

@@ -38,7 +38,7 @@ the pause may be as long as the second run. Only evidence from outside the machi
 atomically with each acknowledgement. A fourth copy of each commit would end the tolerance of two failures.
 
 The loss needs all other holders to be unreachable. Any running peer that saw a later acknowledgement exposes the rollback with its next heartbeat.
-`SimulatedRollbackTest.machineThatIsRolledBackWithItsMemoryCompletesNoQuorum` is expected to fail.
+It is an assumption in `docs/guarantees.md`. `SimulatedRollbackTest` shows the loss, and that one running holder prevents it.
 
 ## Two volumes that return to stale witnesses: fixed
 

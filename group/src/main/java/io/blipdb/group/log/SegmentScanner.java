@@ -29,7 +29,11 @@ final class SegmentScanner implements Closeable {
     private long unsyncedSeqno;
 
     SegmentScanner(LogDirectory directory, Segment segment) throws IOException {
-        file = directory.openFile(segment.getFileName());
+        this(directory.openFile(segment.getFileName()), segment);
+    }
+
+    SegmentScanner(LogFile file, Segment segment) throws IOException {
+        this.file = file;
         fileBytes = file.getSizeBytes();
         format = new RecordFormat(segment.id());
         window = ByteBuffer.allocate((int) Math.min(fileBytes, WINDOW_BYTES)).limit(0);
@@ -66,6 +70,10 @@ final class SegmentScanner implements Closeable {
         nextOffset += HEADER_BYTES + payloadBytes + RecordFormat.getPaddingBytes(payloadBytes);
         nextSeqno++;
         return record.entry();
+    }
+
+    boolean isAtEnd() {
+        return nextOffset >= fileBytes;
     }
 
     /** Returns whether a later record proves that the entry at which reading stopped had been synced. */

@@ -1,5 +1,6 @@
 package io.blipdb.group.state;
 
+import io.blipdb.group.log.DiscardedFile;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.DivergenceException;
@@ -286,12 +287,13 @@ public final class Replica {
         if (fromSeqno > unwitnessedSeqno) {
             return;
         }
-        String fileName = "discarded-%d-%d".formatted(log.getEpoch(fromSeqno), fromSeqno);
+        String fileName = new DiscardedFile(log.getEpoch(fromSeqno), fromSeqno).getName();
         log.saveEntries(fromSeqno, unwitnessedSeqno, fileName);
         events.emit(
                 GroupEvent.Kind.WARNING,
                 ("replacing seqnos %d to %d from before the reboot, and keeping them in log/%s; unless disks of other"
-                                + " members were rolled back, no commit is lost and the file can be deleted")
+                                + " members were rolled back, no commit is lost and the file can be deleted; `blipdb node"
+ + " show-discarded` prints it")
                         .formatted(fromSeqno, unwitnessedSeqno, fileName));
         unwitnessedSeqno = fromSeqno - 1;
     }

@@ -1,5 +1,7 @@
 package io.blipdb.server.admin;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import com.google.common.net.HostAndPort;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.archive.BacklogGuard;
@@ -65,6 +67,16 @@ public final class ControlClient implements NodeControl {
     public ChecksumReport computeChecksums() throws IOException {
         return JsonMapper.shared()
                 .readValue(client.postJson(ControlEndpoint.CHECKSUMS_PATH, token, Map.of()), ChecksumReport.class);
+    }
+
+    @Override
+    public List<byte[]> listTableRecords() throws IOException {
+        return List.of(JsonMapper.shared().readValue(client.postJson(ControlEndpoint.TABLES_PATH, token, Map.of()), byte[][].class));
+    }
+
+    @Override
+    public byte @Nullable [] readValue(byte[] key) throws IOException {
+        return JsonMapper.shared().readValue(client.postJson(ControlEndpoint.VALUE_PATH, token, key), byte[].class);
     }
 
     @Override

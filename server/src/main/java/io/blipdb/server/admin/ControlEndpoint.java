@@ -1,5 +1,6 @@
 package io.blipdb.server.admin;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
@@ -25,6 +26,8 @@ public final class ControlEndpoint {
     static final String BACKUP_PATH = PATH_PREFIX + "backup";
     static final String ARCHIVE_GAP_PATH = PATH_PREFIX + "archive-gap";
     static final String CHECKSUMS_PATH = PATH_PREFIX + "checksums";
+    static final String TABLES_PATH = PATH_PREFIX + "tables";
+    static final String VALUE_PATH = PATH_PREFIX + "value";
     static final String ROOT_ACCOUNT_PATH = PATH_PREFIX + "root-account";
     static final String TOKEN_FILE_NAME = "control-token";
 
@@ -65,6 +68,8 @@ public final class ControlEndpoint {
                 exchange.getRequestBody().close();
                 yield Response.ofJson(control.computeChecksums());
             }
+            case TABLES_PATH -> Response.ofJson(control.listTableRecords());
+            case VALUE_PATH -> Response.ofJson(Optional.ofNullable(control.readValue(readRequest(exchange, byte[].class))));
             case ROOT_ACCOUNT_PATH -> {
                 control.resetRootAccount(readRequest(exchange, String.class));
                 yield Response.ofText(HttpURLConnection.HTTP_OK, "committed");

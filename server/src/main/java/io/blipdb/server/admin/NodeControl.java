@@ -1,5 +1,6 @@
 package io.blipdb.server.admin;
 
+import org.jspecify.annotations.Nullable;
 import io.blipdb.group.Member;
 import io.blipdb.replication.verification.ChecksumReport;
 import java.io.IOException;
@@ -24,6 +25,12 @@ public interface NodeControl {
     long createBackup(Path directory) throws IOException;
 
     ChecksumReport computeChecksums() throws IOException;
+
+    /** Returns the encoded definitions of the node's tables. */
+    List<byte[]> listTableRecords() throws IOException;
+
+    /** Returns the current value of a key of the store, or null if it has none. */
+    byte @Nullable [] readValue(byte[] key) throws IOException;
 
     /** Makes {@code root@%}, on all nodes, an unlocked account with every privilege and {@code password}. */
     void resetRootAccount(String password) throws IOException;

@@ -1,5 +1,9 @@
 package io.blipdb.server.command;
 
+import io.blipdb.server.admin.ControlClient;
+import io.blipdb.group.log.FileSystemLogDirectory;
+import io.blipdb.group.log.DiscardedFile;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.log.LogInspector.LogEnd;
@@ -78,6 +82,23 @@ public final class NodeCommand {
         configOption.connectToNode().resetRootAccount(password.value());
         System.out.println("The new password of root applies on all nodes. Open sessions continue.");
         password.printIfGenerated();
+    }
+
+    @Command(
+            name = "show-discarded",
+            description = "Print the transactions in the files log/discarded-* of a running node.")
+    void showDiscardedEntries(@Mixin ConfigOption configOption) throws IOException {
+        ControlClient node = configOption.connectToNode();
+        var directory = new FileSystemLogDirectory(configOption.readConfig().dataDirectory().resolve("log"));
+        List<DiscardedFile> files = DiscardedFile.listFiles(directory);
+        System.out.println(files.isEmpty()
+                ? "This node has no discarded log entries."
+                : """
+                  The cluster has none of these log entries. Unless disks of other members were rolled back, no client was
+                  told that they committed. Some may have failed on a conflict, or been retried. Timestamps are in UTC.""");
+        for (DiscardedFile file : files) {
+            new DiscardedLogPrinter(node).printFile(directory, file);
+        }
     }
 
     static void printStartInstructions(NodeConfig config) {

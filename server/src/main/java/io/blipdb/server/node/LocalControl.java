@@ -1,5 +1,9 @@
 package io.blipdb.server.node;
 
+import io.blipdb.sql.metadata.WritesetText;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.ColumnMask;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -74,6 +78,16 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
     @Override
     public ChecksumReport computeChecksums() {
         return replica.verifyChecksums();
+    }
+
+    @Override
+    public List<byte[]> listTableRecords() {
+        return replica.getTransactionManager().executeBlocking(WritesetText::readTableRecords);
+    }
+
+    @Override
+    public byte @Nullable [] readValue(byte[] key) {
+        return replica.getTransactionManager().<byte @Nullable []>executeBlocking(transaction -> transaction.get(key, ColumnMask.ALL, LockMode.PLAIN));
     }
 
     @Override

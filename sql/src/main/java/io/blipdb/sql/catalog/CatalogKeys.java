@@ -116,6 +116,20 @@ public final class CatalogKeys {
                 Keys.getKeyspaceStart(SCHEMA_CHANGE_PROGRESS_KEYSPACE_ID), Ints.toByteArray(schemaChangeId));
     }
 
+    /** Returns the kind and the name of the catalog record at {@code key}, or null for one that users do not define. */
+    public static @Nullable String describeKey(byte[] key) {
+        int nameOffset = Keys.KEYSPACE_ID_BYTES + 1;
+        String kind = switch (key[Keys.KEYSPACE_ID_BYTES]) {
+            case ACCOUNT_KIND -> "account";
+            case DATABASE_KIND -> "database";
+            case GLOBAL_VARIABLE_KIND -> "global variable";
+            case TABLE_KIND -> "table";
+            case VIEW_KIND -> "view";
+            default -> null;
+        };
+        return kind == null ? null : kind + " " + SqlQuoting.quoteString(new String(key, nameOffset, key.length - nameOffset, UTF_8).replace('\0', '.'));
+    }
+
     /** NUL can separate the parts because no name may contain it. */
     static byte[] encodeCatalogKey(byte kind, String... nameParts) {
         return Bytes.concat(

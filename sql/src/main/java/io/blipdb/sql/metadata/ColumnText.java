@@ -93,7 +93,7 @@ final class ColumnText {
         };
     }
 
-    private static String formatLiteral(SqlType type, Object value, ZoneId timeZone) {
+    static String formatLiteral(SqlType type, Object value, ZoneId timeZone) {
         if (value instanceof byte[] bytes) {
             String text = new String(bytes, UTF_8);
             return CharMatcher.ascii().matchesAllOf(text) ? SqlQuoting.quoteString(text) : formatHexadecimal(bytes);
