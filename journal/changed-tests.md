@@ -9,7 +9,7 @@ or follow a changed signature.
 |---|---|---|
 | `RandomSimulationTest` | Seeds 1362 and 1604 of 2,000 may fail. | They run as expected failures of [`absent_new_member_blocks_reboot`](bug-absent-new-member-blocks-reboot.md), with their message. New faults also give every seed another schedule. |
 | `BrokenVariantTest`, acknowledging before fsync | Any of 20 seeds may show `QuorumDurability`, not the first that fails. | The first now shows `DurablePromises`, which that defect breaks too. The other variants had been relaxed without need, and are strict again. |
-| `SimulatedDiskLossTest`, another cluster's directory | The directory has no commit hint or no unapplied entries. | With both, the node applies that cluster's commits to that cluster's store, and `OneOrder` compares them with the wrong cluster. The assertions are the same. |
+| `SimulatedDiskLossTest`, another cluster's directory | The directory has no commit hint or no unapplied entries. | With both, the node applies that cluster's commits to that cluster's store, and `OneOrder` compares them with the wrong cluster. The assertions are the same. Since undone: the directory keeps both, and its deliveries are checked against its own cluster. |
 | `DiskFailureTest`, full volume | The volume is filled in two steps. | A write could [stop the node](bug-ballast-test-races-with-log.md) before it freed its ballast, as the manual allows. The assertions are the same. Since reverted: the node now repeats that write. |
 | `ClientMemoryTest`, closed session | Its memory may return within a minute, not at once. | A background transaction deletes its named locks. The amount is still exact. |
 

@@ -32,7 +32,8 @@ public record DiscardedFile(long epoch, long firstSeqno) {
                 consumer.accept(entry);
             }
             if (!scanner.isAtEnd()) {
-                throw new IOException("%s is damaged or incomplete at seqno %d".formatted(getName(), scanner.getNextSeqno()));
+                throw new IOException(
+                        "%s is damaged or incomplete at seqno %d".formatted(getName(), scanner.getNextSeqno()));
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.blipdb.group.state;
 
-import io.blipdb.group.log.DiscardedFile;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.DivergenceException;
@@ -14,6 +13,7 @@ import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.VoterHistory;
+import io.blipdb.group.log.DiscardedFile;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import java.util.List;
@@ -293,7 +293,7 @@ public final class Replica {
                 GroupEvent.Kind.WARNING,
                 ("replacing seqnos %d to %d from before the reboot, and keeping them in log/%s; unless disks of other"
                                 + " members were rolled back, no commit is lost and the file can be deleted; `blipdb node"
- + " show-discarded` prints it")
+                                + " show-discarded` prints it")
                         .formatted(fromSeqno, unwitnessedSeqno, fileName));
         unwitnessedSeqno = fromSeqno - 1;
     }

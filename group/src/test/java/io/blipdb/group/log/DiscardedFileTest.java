@@ -17,7 +17,8 @@ class DiscardedFileTest {
     void damagedFileYieldsItsIntactEntriesAndThenAnError(@TempDir Path path) throws IOException {
         var directory = new FileSystemLogDirectory(path);
         var file = new DiscardedFile(65, 10);
-        try (var appender = new SegmentAppender(new Segment(0, 0, 10, 0), directory.openFile(file.getName()), ByteBuffer.allocate(4096))) {
+        try (var appender = new SegmentAppender(
+                new Segment(0, 0, 10, 0), directory.openFile(file.getName()), ByteBuffer.allocate(4096))) {
             appender.append(new LogEntry(10, 65, new byte[8]));
             appender.append(new LogEntry(11, 65, new byte[8]));
             appender.sync();

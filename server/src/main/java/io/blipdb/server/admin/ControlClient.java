@@ -1,7 +1,5 @@
 package io.blipdb.server.admin;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.google.common.net.HostAndPort;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.archive.BacklogGuard;
@@ -13,7 +11,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Controls a node that runs on this machine, through its {@link ControlEndpoint}. */
@@ -71,7 +71,8 @@ public final class ControlClient implements NodeControl {
 
     @Override
     public List<byte[]> listTableRecords() throws IOException {
-        return List.of(JsonMapper.shared().readValue(client.postJson(ControlEndpoint.TABLES_PATH, token, Map.of()), byte[][].class));
+        return List.of(JsonMapper.shared()
+                .readValue(client.postJson(ControlEndpoint.TABLES_PATH, token, Map.of()), byte[][].class));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.blipdb.server.admin;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -69,7 +69,8 @@ public final class ControlEndpoint {
                 yield Response.ofJson(control.computeChecksums());
             }
             case TABLES_PATH -> Response.ofJson(control.listTableRecords());
-            case VALUE_PATH -> Response.ofJson(Optional.ofNullable(control.readValue(readRequest(exchange, byte[].class))));
+            case VALUE_PATH ->
+                Response.ofJson(Optional.ofNullable(control.readValue(readRequest(exchange, byte[].class))));
             case ROOT_ACCOUNT_PATH -> {
                 control.resetRootAccount(readRequest(exchange, String.class));
                 yield Response.ofText(HttpURLConnection.HTTP_OK, "committed");

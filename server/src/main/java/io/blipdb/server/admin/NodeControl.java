@@ -1,11 +1,11 @@
 package io.blipdb.server.admin;
 
-import org.jspecify.annotations.Nullable;
 import io.blipdb.group.Member;
 import io.blipdb.replication.verification.ChecksumReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operations that need the control token. Each blocks until it is complete. */
 public interface NodeControl {

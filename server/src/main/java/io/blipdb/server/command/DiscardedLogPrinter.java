@@ -50,7 +50,9 @@ final class DiscardedLogPrinter {
         List<byte[]> fragments = fragmentsByOriginId.get(originId);
         if (fragments == null) {
             if (Payloads.isLastFragment(fragment)) {
-                System.out.printf("seqno %d, from member id %d: a large transaction that began before this file%n", entry.seqno(), originId);
+                System.out.printf(
+                        "seqno %d, from member id %d: a large transaction that began before this file%n",
+                        entry.seqno(), originId);
             }
             return;
         }
@@ -67,7 +69,8 @@ final class DiscardedLogPrinter {
     private void printMessage(LogEntry lastEntry, List<byte[]> fragments) {
         byte[] message = Payloads.assembleMessage(fragments);
         if (Writeset.isWriteset(message)) {
-            System.out.printf("seqno %d, from member id %d:%n", lastEntry.seqno(), Payloads.getOriginId(lastEntry.payload()));
+            System.out.printf(
+                    "seqno %d, from member id %d:%n", lastEntry.seqno(), Payloads.getOriginId(lastEntry.payload()));
             text.describeWriteset(Writeset.decode(message));
         }
     }

@@ -1,16 +1,16 @@
 package io.blipdb.server.command;
 
-import io.blipdb.server.admin.ControlClient;
-import io.blipdb.group.log.FileSystemLogDirectory;
-import io.blipdb.group.log.DiscardedFile;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.group.log.DiscardedFile;
+import io.blipdb.group.log.FileSystemLogDirectory;
 import io.blipdb.group.log.LogInspector.LogEnd;
+import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -89,11 +89,10 @@ public final class NodeCommand {
             description = "Print the transactions in the files log/discarded-* of a running node.")
     void showDiscardedEntries(@Mixin ConfigOption configOption) throws IOException {
         ControlClient node = configOption.connectToNode();
-        var directory = new FileSystemLogDirectory(configOption.readConfig().dataDirectory().resolve("log"));
+        var directory = new FileSystemLogDirectory(
+                configOption.readConfig().dataDirectory().resolve("log"));
         List<DiscardedFile> files = DiscardedFile.listFiles(directory);
-        System.out.println(files.isEmpty()
-                ? "This node has no discarded log entries."
-                : """
+        System.out.println(files.isEmpty() ? "This node has no discarded log entries." : """
                   The cluster has none of these log entries. Unless disks of other members were rolled back, no client was
                   told that they committed. Some may have failed on a conflict, or been retried. Timestamps are in UTC.""");
         for (DiscardedFile file : files) {

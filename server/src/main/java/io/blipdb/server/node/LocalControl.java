@@ -1,9 +1,5 @@
 package io.blipdb.server.node;
 
-import io.blipdb.sql.metadata.WritesetText;
-import io.blipdb.replication.LockMode;
-import io.blipdb.replication.ColumnMask;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -12,16 +8,20 @@ import io.blipdb.group.GroupStatus.MemberStatus;
 import io.blipdb.group.Member;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.admin.NodeControl;
 import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.metadata.WritesetText;
 import io.blipdb.storage.rocks.Backups;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,7 +87,9 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
 
     @Override
     public byte @Nullable [] readValue(byte[] key) {
-        return replica.getTransactionManager().<byte @Nullable []>executeBlocking(transaction -> transaction.get(key, ColumnMask.ALL, LockMode.PLAIN));
+        return replica.getTransactionManager()
+                .<byte @Nullable []>executeBlocking(
+                        transaction -> transaction.get(key, ColumnMask.ALL, LockMode.PLAIN));
     }
 
     @Override

@@ -127,7 +127,11 @@ public final class CatalogKeys {
             case VIEW_KIND -> "view";
             default -> null;
         };
-        return kind == null ? null : kind + " " + SqlQuoting.quoteString(new String(key, nameOffset, key.length - nameOffset, UTF_8).replace('\0', '.'));
+        return kind == null
+                ? null
+                : kind + " "
+                        + SqlQuoting.quoteString(
+                                new String(key, nameOffset, key.length - nameOffset, UTF_8).replace('\0', '.'));
     }
 
     /** NUL can separate the parts because no name may contain it. */

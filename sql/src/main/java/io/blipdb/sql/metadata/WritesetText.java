@@ -1,14 +1,12 @@
 package io.blipdb.sql.metadata;
 
-import io.blipdb.replication.Transaction;
-import io.blipdb.replication.Cursor;
-import java.util.ArrayList;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
-import io.blipdb.replication.certification.GuardedDelta;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
@@ -21,6 +19,7 @@ import io.blipdb.sql.executor.write.delta.RowDelta;
 import io.blipdb.storage.Mutation;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes consecutive writesets to an operator, with one line for each changed row or catalog record. */
@@ -41,7 +41,10 @@ public final class WritesetText {
      * @param tableRecords the encoded definitions of the current tables; those in the writesets take precedence
      * @param currentValueReader supplies the row of a deletion whose key does not contain the key's values
      */
-    public WritesetText(List<byte[]> tableRecords, Function<byte[], byte @Nullable []> currentValueReader, Consumer<String> output) {
+    public WritesetText(
+            List<byte[]> tableRecords,
+            Function<byte[], byte @Nullable []> currentValueReader,
+            Consumer<String> output) {
         this.currentValueReader = currentValueReader;
         this.output = output;
         tableRecords.forEach(this::addTable);
@@ -50,7 +53,8 @@ public final class WritesetText {
     /** Returns the {@code tableRecords} of the snapshot of {@code transaction}. */
     public static List<byte[]> readTableRecords(Transaction transaction) {
         List<byte[]> records = new ArrayList<>();
-        try (Cursor cursor = transaction.scanCatalog(Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID))) {
+        try (Cursor cursor = transaction.scanCatalog(
+                Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID))) {
             while (cursor.next()) {
                 if (CatalogKeys.isTableKey(cursor.getKey())) {
                     records.add(cursor.getValue());
@@ -71,7 +75,8 @@ public final class WritesetText {
             describeRowChange(mutation.key(), table -> describeMutation(table, mutation), mutation);
         }
         for (GuardedDelta delta : writeset.deltas()) {
-            describeRowChange(delta.key(), table -> describeDelta(table, delta), new Mutation.Put(delta.key(), delta.result()));
+            describeRowChange(
+                    delta.key(), table -> describeDelta(table, delta), new Mutation.Put(delta.key(), delta.result()));
         }
     }
 
@@ -87,8 +92,12 @@ public final class WritesetText {
         String description = CatalogKeys.describeKey(mutation.key());
         if (mutation instanceof Mutation.Put put && CatalogKeys.isTableKey(put.key())) {
             Table table = addTable(put.copyValue());
-            output.accept("define table %s %s".formatted(formatName(table), SqlQuoting.quoteIdentifiers(
-                    table.getDeclaredColumns().stream().map(Column::name).toList())));
+            output.accept("define table %s %s"
+                    .formatted(
+                            formatName(table),
+                            SqlQuoting.quoteIdentifiers(table.getDeclaredColumns().stream()
+                                    .map(Column::name)
+                                    .toList())));
         } else if (description != null) {
             output.accept((mutation instanceof Mutation.Put ? "define " : "drop ") + description);
         }
@@ -101,16 +110,21 @@ public final class WritesetText {
         if (table != null && table.getPrimaryIndex().keyspaceId() == keyspaceId) {
             output.accept(formatter.apply(table));
         } else if (table == null && keyspaceId >= Keys.FIRST_USER_KEYSPACE_ID) {
-            output.accept("in a table or index that was since dropped or copied: key %s, %s".formatted(
-                    ColumnText.formatHexadecimal(key),
-                    rawMutation instanceof Mutation.Put put ? "value " + ColumnText.formatHexadecimal(put.copyValue()) : "deleted"));
+            output.accept("in a table or index that was since dropped or copied: key %s, %s"
+                    .formatted(
+                            ColumnText.formatHexadecimal(key),
+                            rawMutation instanceof Mutation.Put put
+                                    ? "value " + ColumnText.formatHexadecimal(put.copyValue())
+                                    : "deleted"));
         }
     }
 
     private String describeMutation(Table table, Mutation mutation) {
         return switch (mutation) {
-            case Mutation.Put put -> "write %s %s".formatted(formatName(table), formatStoredRow(table, put.copyValue()));
-            case Mutation.Delete delete -> "delete %s %s".formatted(formatName(table), formatDeletedRow(table, delete.key()));
+            case Mutation.Put put ->
+                "write %s %s".formatted(formatName(table), formatStoredRow(table, put.copyValue()));
+            case Mutation.Delete delete ->
+                "delete %s %s".formatted(formatName(table), formatDeletedRow(table, delete.key()));
             case Mutation.DeleteRange _ -> "delete a range of rows of " + formatName(table);
         };
     }
@@ -119,22 +133,28 @@ public final class WritesetText {
     private static String describeDelta(Table table, GuardedDelta delta) {
         String increments = delta.steps().stream()
                 .flatMap(step -> RowDelta.decode(step).steps().stream())
-                .flatMap(step -> step instanceof RowDelta.Increment increment ? formatIncrement(table, increment) : Stream.empty())
+                .flatMap(step -> step instanceof RowDelta.Increment increment
+                        ? formatIncrement(table, increment)
+                        : Stream.empty())
                 .collect(joining(", "));
-        return "increment %s (%s), which gave %s on its node".formatted(formatName(table), increments, formatStoredRow(table, delta.result()));
+        return "increment %s (%s), which gave %s on its node"
+                .formatted(formatName(table), increments, formatStoredRow(table, delta.result()));
     }
 
     private static Stream<String> formatIncrement(Table table, RowDelta.Increment increment) {
         return table.getColumns().stream()
                 .filter(column -> column.slot() == increment.slot())
                 .map(column -> SqlQuoting.quoteIdentifier(column.name()) + " by "
-                        + BigDecimal.valueOf(increment.amount(), column.type().scale()).toPlainString());
+                        + BigDecimal.valueOf(increment.amount(), column.type().scale())
+                                .toPlainString());
     }
 
     private String formatDeletedRow(Table table, byte[] key) {
         BitSet positions = new BitSet();
         table.getPrimaryIndex().getColumnPositions().forEach(positions::set);
-        RowDecoder decoder = table.hasHiddenPrimaryKey() ? null : table.getLayout().getPrimaryLayout().createCoveringDecoder(positions);
+        RowDecoder decoder = table.hasHiddenPrimaryKey()
+                ? null
+                : table.getLayout().getPrimaryLayout().createCoveringDecoder(positions);
         if (decoder != null) {
             @Nullable Object[] row = new Object[table.getColumns().size()];
             decoder.decode(key, new byte[0], row, 0);
@@ -145,7 +165,10 @@ public final class WritesetText {
     }
 
     private static String formatStoredRow(Table table, byte[] value) {
-        return formatRow(table, table.getLayout().decodeRow(value), position -> !table.getColumns().get(position).isHidden());
+        return formatRow(
+                table,
+                table.getLayout().decodeRow(value),
+                position -> !table.getColumns().get(position).isHidden());
     }
 
     private static String formatRow(Table table, @Nullable Object[] row, IntPredicate isIncluded) {

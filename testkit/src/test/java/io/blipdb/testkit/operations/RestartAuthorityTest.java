@@ -93,20 +93,24 @@ class RestartAuthorityTest {
             Path dataDirectory = holder.getConfig().dataDirectory();
             cluster.start();
             BookingWriter.createTable(holder);
-            executeSql(holder, "CREATE TABLE shop.seats (code VARCHAR(9) PRIMARY KEY, price DECIMAL(5,2), KEY (price))");
+            executeSql(
+                    holder, "CREATE TABLE shop.seats (code VARCHAR(9) PRIMARY KEY, price DECIMAL(5,2), KEY (price))");
             executeSql(holder, "INSERT INTO shop.seats VALUES ('A1', 9.5)");
             executeSql(holder, "CREATE TABLE shop.stock (id INT PRIMARY KEY, amount DECIMAL(5,2))");
             executeSql(holder, "INSERT INTO shop.stock VALUES (1, 10)");
-            assertThat(runBlipDb(0, "node", "show-discarded", formatConfigOption(holder))).contains("no discarded");
+            assertThat(runBlipDb(0, "node", "show-discarded", formatConfigOption(holder)))
+                    .contains("no discarded");
             Path oldStore = copyWhilePaused(holder, dataDirectory.resolve("store"));
-            loseCommitsOfFirstNode(cluster, List.of(
-                    "INSERT INTO shop.seats VALUES ('it''s\\nB2', NULL)",
-                    "DELETE FROM shop.seats WHERE code = 'a1'",
-                    "DELETE FROM shop.bookings WHERE id = 1",
-                    "UPDATE shop.stock SET amount = amount - 1.5 WHERE id = 1",
-                    "CREATE TABLE shop.posters (id INT PRIMARY KEY, image LONGTEXT)",
-                    "INSERT INTO shop.posters VALUES (7, CONCAT(REPEAT('x', 300000), 'end'))",
-                    "CREATE USER buyer IDENTIFIED BY 'secret'"));
+            loseCommitsOfFirstNode(
+                    cluster,
+                    List.of(
+                            "INSERT INTO shop.seats VALUES ('it''s\\nB2', NULL)",
+                            "DELETE FROM shop.seats WHERE code = 'a1'",
+                            "DELETE FROM shop.bookings WHERE id = 1",
+                            "UPDATE shop.stock SET amount = amount - 1.5 WHERE id = 1",
+                            "CREATE TABLE shop.posters (id INT PRIMARY KEY, image LONGTEXT)",
+                            "INSERT INTO shop.posters VALUES (7, CONCAT(REPEAT('x', 300000), 'end'))",
+                            "CREATE USER buyer IDENTIFIED BY 'secret'"));
             // Neither the store, the hint nor the witness shows any longer that those entries were committed.
             Directories.deleteRecursively(dataDirectory.resolve("store"));
             Files.move(oldStore, dataDirectory.resolve("store"));

@@ -10,7 +10,6 @@ import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import io.blipdb.testkit.simulation.workload.Operation;
-import java.io.IOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -140,19 +139,16 @@ class SimulatedDiskLossTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void dataDirectoryOfAnotherClusterIsIgnoredWithAWarning(boolean hasUnappliedEntries) throws IOException {
+    void dataDirectoryOfAnotherClusterIsIgnoredWithAWarning(boolean hasUnappliedEntries) {
         try (var test = new ScriptedCluster(3);
                 var other = new ScriptedCluster(4)) {
             SimulatedNode foreignNode = test.cluster.getNode(0);
-            // The invariants of one cluster would not allow the node to replay the other's commits into its own store.
-            if (hasUnappliedEntries) {
-                other.cluster.getNode(0).getStorage().disk().deleteFile("hint");
-            } else {
+            if (!hasUnappliedEntries) {
                 other.simulation.verifyHistory();
                 var flush = other.cluster.getNode(0).getProcess().flushStore();
                 other.simulation.awaitCondition("the store is flushed", flush::isDone);
             }
-            foreignNode.replaceStorage(other.cluster.getNode(0).getStorage().snapshotVolume());
+            foreignNode.replaceStorageByForeignVolume(other.cluster.getNode(0));
             test.cluster.startNode(foreignNode);
             test.runForMillis(3000);
             assertThat(foreignNode.isPrimary()).isFalse();

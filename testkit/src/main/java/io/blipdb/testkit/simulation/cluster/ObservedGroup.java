@@ -36,7 +36,7 @@ final class ObservedGroup extends ForwardingGroup {
         super(group);
         this.node = node;
         this.context = context;
-        this.invariants = context.invariants();
+        this.invariants = node.getGroupInvariants();
         this.coreThread = coreThread;
     }
 

@@ -9,6 +9,7 @@ import io.blipdb.group.GroupStatus;
 import io.blipdb.group.state.Witness;
 import io.blipdb.testkit.simulation.environment.Gate;
 import io.blipdb.testkit.simulation.environment.InjectedIoException;
+import io.blipdb.testkit.simulation.invariant.GroupInvariants;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class SimulatedNode {
     private final Gate storeDevice = new Gate();
     private final List<GroupEvent> events = new ArrayList<>();
     private NodeStorage storage;
+    private GroupInvariants groupInvariants;
     private Gate processGate = new Gate();
     private @Nullable NodeProcess process;
     private Witness witness = new SimulatedWitness();
@@ -33,6 +35,7 @@ public final class SimulatedNode {
     SimulatedNode(int id, SimulationContext context, Path transferDirectory) {
         this.id = id;
         this.context = context;
+        this.groupInvariants = context.invariants();
         this.transferDirectory = transferDirectory;
         this.storage = NodeStorage.createEmpty(context.scheduler().getRandom());
     }
@@ -114,6 +117,16 @@ public final class SimulatedNode {
         storage = replacement;
         diskIntact = false;
         kill();
+    }
+
+    /** Takes a snapshot of a node of another simulation, against whose history this node's deliveries are then checked. */
+    public void replaceStorageByForeignVolume(SimulatedNode foreignNode) {
+        replaceStorage(foreignNode.storage.snapshotVolume());
+        groupInvariants = foreignNode.groupInvariants;
+    }
+
+    GroupInvariants getGroupInvariants() {
+        return groupInvariants;
     }
 
     @Override
