@@ -45,7 +45,8 @@ class DonorDiskTest {
                         donor.getConfig().dataDirectory()));
             }
             closer.register(cluster).start();
-            joiner.kill();
+            // The logs would keep what a member of the view lacks.
+            joiner.stop();
             insertPostersBeyondTheLog(donors);
 
             joiner.start();
