@@ -15,7 +15,7 @@ Each of the README's known issues has a test. These reports have none. All attem
 | [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | `OldTransactionOverlapTest` runs each, beside the variant that must fail. The values that the transaction read are current at its commit, so it is serial at that point. |
 | The manual said that open writers get 1213 in a collation migration | Two transactions that stayed open across the migration of their tables both committed. The manual was wrong. |
 | A node that has lost its `connection-ids` file [can repeat the id](bug-connection-id-repeats.md) of a moved session | After two restarts without the file, a node began at unrelated ids. A repeat needs one of 2^25 random starts to land just below a live id, which a test cannot choose. None was seen. |
-| One row that cannot be encoded [ends the binary log](binary-log.md) | No such value is known. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
+| One row that cannot be encoded [ends the binary log](binary-log.md) | 5,456 successful statements with edge values of 38 column types, conversions and both dialects ended no log. They did show that a JSON key above 65,535 bytes was stored, although the log has 16 bits for its length. Such a key is now error 3151, as in MySQL 8.4 (`JsonKeyLimitTest`), and one that is already stored ends the log. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
 
 ## Within a stated limit
 

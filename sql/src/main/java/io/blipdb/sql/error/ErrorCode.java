@@ -306,6 +306,7 @@ public enum ErrorCode {
             "In this situation, path expressions may not contain the * and ** tokens or an array range."),
     JSON_USED_AS_KEY(
             3152, "42000", "JSON column '%s' supports indexing only via generated columns on a specified JSON path."),
+    JSON_KEY_TOO_BIG(3151, "22032", "The JSON object contains a key name that is too long."),
     JSON_VACUOUS_PATH(3153, "42000", "The path expression '$' is not allowed in this context."),
     JSON_BAD_ONE_OR_ALL_ARG(3154, "42000", "The oneOrAll argument to %s may take these values: 'one' or 'all'."),
     INVALID_JSON_VALUE_FOR_CAST(3156, "22018", "Invalid JSON value for CAST to %s%s from column %s at row %s"),

@@ -14,6 +14,9 @@ public sealed interface JsonValue {
     /** The maximum nesting of arrays and objects. */
     int MAX_DEPTH = 100;
 
+    /** The binary JSON of the binary log has 16 bits for the length of a key. */
+    int MAX_KEY_BYTES = 0xFFFF;
+
     /** The order in which MySQL keeps object keys: by length in bytes, then by content. */
     Comparator<String> KEY_ORDER = JsonValue::compareKeys;
 

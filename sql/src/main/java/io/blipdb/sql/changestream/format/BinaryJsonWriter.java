@@ -1,5 +1,6 @@
 package io.blipdb.sql.changestream.format;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
@@ -74,6 +75,8 @@ final class BinaryJsonWriter {
         buffer.writeInteger(computeContainerBytes(keys, values, offsetBytes), offsetBytes);
         long offset = computeEntryBytes(keys, values, offsetBytes);
         for (byte[] key : keys) {
+            // Releases up to 0.3.0 stored longer keys, which a consumer would read as other keys.
+            checkArgument(key.length <= JsonValue.MAX_KEY_BYTES, "a JSON key has %s bytes", key.length);
             buffer.writeInteger(offset, offsetBytes);
             buffer.writeInteger(key.length, 2);
             offset += key.length;

@@ -19,6 +19,7 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.json.JsonReader;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -146,6 +147,23 @@ final class StringAssignment {
     }
 
     static JsonValue toDocument(AssignedValue assigned) {
+        JsonValue document = parseDocument(assigned);
+        checkKeyLengths(document);
+        return document;
+    }
+
+    private static void checkKeyLengths(JsonValue value) {
+        if (value instanceof JsonValue.Mapping object) {
+            for (String key : object.members().keySet()) {
+                if (key.getBytes(StandardCharsets.UTF_8).length > JsonValue.MAX_KEY_BYTES) {
+                    throw new SqlException(ErrorCode.JSON_KEY_TOO_BIG);
+                }
+            }
+        }
+        value.getChildren().forEach(StringAssignment::checkKeyLengths);
+    }
+
+    private static JsonValue parseDocument(AssignedValue assigned) {
         BiFunction<String, Long, SqlException> errorFactory = (reason, position) ->
                 new SqlException(ErrorCode.INVALID_JSON_TEXT, reason, position, assigned.columnName());
         return switch (assigned.value()) {
