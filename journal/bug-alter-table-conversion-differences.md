@@ -8,9 +8,11 @@ Found by independent tests of the SQL layer, and reproduced against MySQL 8.4. N
 | `ADD n INT, ADD PRIMARY KEY (n)` on a temporary table was 1138. | Only permanent tables gave such a column its implicit default. | `WriteDifferentialTest.addedKeyColumnOfATemporaryTableGetsItsImplicitDefault` |
 | After a change of `ZEROFILL`, a stored `CONCAT('x', n)` differed from a MySQL replica's. | MySQL changes the width in place and keeps the old text. With the binary log on, and on a follower, the statement is now refused. | `ReplicaEqualityTest` |
 
-## Still open
+## Not defects
 
 - Without replication, that stored text is computed again. Keeping it was tried and undone: MySQL does compute it whenever it copies the table, as for
   `BIGINT` or a new primary key, so results that had been right became stale.
 - A new virtual column whose values do not fit is refused, because virtual columns are stored here. MySQL checks them only when they are read.
 - A table without a primary key is numbered in the order of insertion. InnoDB uses its first `NOT NULL` unique key.
+
+MySQL itself gives BlipDB's first two results under `ALGORITHM=COPY`, and its numbering changes with the nullability of that key. `AlterTableComparisonTest` asserts both of MySQL's answers, and BlipDB's.

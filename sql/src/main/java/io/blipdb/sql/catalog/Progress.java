@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * outside keyspace 0, so that a batch invalidates no cached catalog or plan.
  *
  * @param nextKey the primary key at which the phase continues, or empty at its start
- * @param rowCount the rows visited in this phase
+ * @param rowCount the rows visited in this phase, or for PUBLISH in the previous one
  * @param batchCount the batches committed in all phases
  * @param failure the error with which the change was cancelled, kept for the session that started it. From
  *     cluster version 4 it is stored first, and a change that has one is never published.

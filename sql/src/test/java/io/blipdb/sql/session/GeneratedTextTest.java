@@ -49,8 +49,7 @@ class GeneratedTextTest {
                 "ISNULL(DATE(CONCAT('20260102T03040', id, 'Z')))",
                 "1 - ISNULL(TIMEDIFF(CONCAT('2026-01-02T03:04:0', id), TIMESTAMP '2026-01-02 03:00:00'))",
                 "HOUR(CONCAT('20260102T0', id, '0405'))",
-                "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id",
-                "ISNULL(ADDTIME(MAKEDATE(2026, id), MAKEDATE(2026, id) + INTERVAL 1 HOUR))"
+                "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id"
             })
     void storedExpressionHasTheResultOfAQuery(String expression) {
         client.execute("""
@@ -62,5 +61,24 @@ class GeneratedTextTest {
 
         assertThat(client.queryRow("SELECT result FROM sale FORCE INDEX (by_result) WHERE (" + expression + ") = 1"))
                 .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            MODIFY price BIGINT        | 1235
+            MODIFY fee ENUM('1')     | 1265
+            MODIFY sold_at YEAR        | 1264""")
+    void refusedConversionChangesNothing(String action, int errorNumber) {
+        client.execute("""
+                CREATE TABLE sale (price INT, fee DECIMAL(3, 2) DEFAULT 0, sold_at TIMESTAMP, sold_on DATE AS (DATE(sold_at)) STORED);
+                SET time_zone = '+00:00';
+                INSERT INTO sale (price, sold_at) VALUES (0, '2024-01-01 20:00:00');
+                SET time_zone = '+09:00'""");
+        String definition = client.queryRow("SHOW CREATE TABLE sale");
+
+        assertThat(client.getErrorNumber("ALTER TABLE sale " + action)).isEqualTo(errorNumber);
+
+        assertThat(client.queryRow("SELECT * FROM sale")).isEqualTo("0|0.00|2024-01-02 05:00:00|2024-01-01");
+        assertThat(client.queryRow("SHOW CREATE TABLE sale")).isEqualTo(definition);
     }
 }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares with MySQL what ALTER TABLE does to the values of existing rows. */
@@ -57,5 +58,47 @@ class AlterTableComparisonTest {
                 CREATE TABLE sale (sold_on %s);
                 INSERT INTO sale VALUES ('2027-01-02');
                 ALTER TABLE sale MODIFY sold_on YEAR""".formatted(type));
+    }
+
+    /** MySQL's result depends on the algorithm that it chooses. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            n INT(2) ZEROFILL, s TEXT AS (CONCAT('x', n)) STORED | MODIFY n INT(4) ZEROFILL     | SELECT s FROM t | [x500]
+            n INT                                                | ADD s TINYINT AS (n) VIRTUAL |                 | 0 affected""")
+    void generatedColumnHasTheResultOfATableCopy(String columns, String action, String query, String inPlaceResult)
+            throws Exception {
+        String alter =
+                "CREATE TABLE t (%s);\nINSERT INTO t (n) VALUES (500);\nALTER TABLE t %s".formatted(columns, action);
+        String check = query == null ? "" : ";\n" + query;
+
+        assertThat(servers.executeOnMySql(alter + check)).isEqualTo(inPlaceResult);
+        assertThat(servers.executeOnNode(alter + check))
+                .isEqualTo(servers.executeOnMySql(alter + ", ALGORITHM=COPY" + check))
+                .isNotEqualTo(inPlaceResult);
+    }
+
+    /** MySQL numbers rows in their physical order, which depends on the key that InnoDB clusters them by. */
+    @ParameterizedTest
+    @CsvSource({"NOT NULL, a", "NULL, b"})
+    void rowsWithoutAPrimaryKeyAreNumberedInTheOrderOfInsertion(String nullability, String firstInMySql)
+            throws Exception {
+        String script = """
+                CREATE TABLE t (id INT, name CHAR(1) %s UNIQUE);
+                INSERT INTO t VALUES (0, 'b'), (0, 'a');
+                ALTER TABLE t MODIFY id INT AUTO_INCREMENT, ADD KEY (id);
+                SELECT name FROM t WHERE id = 1""".formatted(nullability);
+
+        assertThat(servers.executeOnMySql(script)).isEqualTo("[" + firstInMySql + "]");
+        assertThat(servers.executeOnNode(script)).isEqualTo("[b]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TABLE           | ALTER TABLE t ADD PRIMARY KEY (n)
+            TABLE           | CREATE INDEX by_n ON t (n)
+            TEMPORARY TABLE | ALTER TABLE t ADD m INT
+            TEMPORARY TABLE | CREATE INDEX by_n ON t (n)""")
+    void changeReportsTheRowsOfATableCopy(String kind, String statement) throws Exception {
+        servers.assertSameResult("CREATE %s t (n INT);\nINSERT INTO t VALUES (1), (2);\n%s".formatted(kind, statement));
     }
 }

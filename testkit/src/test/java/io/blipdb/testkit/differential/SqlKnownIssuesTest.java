@@ -109,18 +109,6 @@ class SqlKnownIssuesTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "CREATE TABLE t (n INT(2) ZEROFILL, s TEXT AS (CONCAT('x', n)) STORED); INSERT INTO t (n) VALUES (5); ALTER TABLE t MODIFY n INT(4) ZEROFILL; SELECT s FROM t",
-                "CREATE TABLE t (n INT); INSERT INTO t VALUES (1000); ALTER TABLE t ADD v TINYINT AS (n) VIRTUAL",
-                "CREATE TABLE t (id INT, name CHAR(1) NOT NULL UNIQUE); INSERT INTO t VALUES (0, 'b'), (0, 'a'); ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE; SELECT name FROM t ORDER BY id"
-            })
-    @ExpectedFailure(issue = "alter_table_conversion_differences", message = "MySQL: .*, BlipDB: ")
-    void alterTableConvertsRowsAsMySqlDoes(String script) throws Exception {
-        servers.assertSameResult(script);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
             strings = {"SELECT sale.*, ? AS note FROM sale", "SELECT * FROM (SELECT 1 AS id, 0 AS price, ? AS note) d"})
     @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: \\[x], BlipDB: error 1406")
     void indirectNullParameterOfAnAnchorIsText(String anchor) throws Exception {

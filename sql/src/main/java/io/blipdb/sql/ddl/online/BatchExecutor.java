@@ -91,10 +91,11 @@ final class BatchExecutor {
                 .keyspaceId();
         byte[] from = progress.nextKey().length == 0 ? Keys.getKeyspaceStart(keyspaceId) : progress.nextKey();
         long columnMask = plan.getWriter().getColumnMask();
+        int rowCount = 0;
         try (Cursor cursor = source.scan(from, Keys.getKeyspaceEnd(keyspaceId), false, columnMask, LockMode.PLAIN)) {
             long readBytes = 0;
             long writtenBytes = 0;
-            for (int rowCount = 0; cursor.next(); rowCount++) {
+            for (; cursor.next(); rowCount++) {
                 byte[] key = cursor.getKey();
                 if (rowCount == rowLimit || writtenBytes >= MAX_WRITTEN_BYTES || readBytes >= MAX_READ_BYTES) {
                     return new Progress(
@@ -105,9 +106,9 @@ final class BatchExecutor {
                 writtenBytes += action.processRow(key, value);
             }
         }
-        return Progress.startPhase(
-                plan.skipEmptyPhases(backfills ? Progress.Phase.VALIDATE : Progress.Phase.PUBLISH),
-                progress.batchCount() + 1);
+        Progress.Phase nextPhase = plan.skipEmptyPhases(backfills ? Progress.Phase.VALIDATE : Progress.Phase.PUBLISH);
+        long visitedCount = nextPhase == Progress.Phase.PUBLISH ? progress.rowCount() + rowCount : 0;
+        return new Progress(nextPhase, new byte[0], visitedCount, progress.batchCount() + 1, null);
     }
 
     /** {@code value} is at least as new as the transaction's snapshot, so certifying from that snapshot covers it. */

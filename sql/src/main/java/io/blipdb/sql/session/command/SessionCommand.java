@@ -3,6 +3,7 @@ package io.blipdb.sql.session.command;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -10,8 +11,13 @@ import java.util.function.Consumer;
  *
  * @param commitsFirst whether the open transaction commits before {@code action} runs
  */
-public record SessionCommand(ExecutableStatement.Kind kind, boolean commitsFirst, Consumer<CommandContext> action)
+public record SessionCommand(
+        ExecutableStatement.Kind kind, boolean commitsFirst, BiConsumer<CommandContext, ResultSink> action)
         implements ExecutableStatement {
+    public SessionCommand(ExecutableStatement.Kind kind, boolean commitsFirst, Consumer<CommandContext> action) {
+        this(kind, commitsFirst, (context, _) -> action.accept(context));
+    }
+
     static SessionCommand ofLocal(Consumer<CommandContext> action) {
         return new SessionCommand(ExecutableStatement.Kind.LOCAL, false, action);
     }
@@ -27,6 +33,6 @@ public record SessionCommand(ExecutableStatement.Kind kind, boolean commitsFirst
 
     @Override
     public void execute(StatementContext context, ResultSink sink) {
-        action.accept((CommandContext) context);
+        action.accept((CommandContext) context, sink);
     }
 }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** ALTER TABLE of a temporary table: copies the rows to a new table, which replaces it only if all of them fit. */
 record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameResolver names) {
-    void execute(CommandContext context) {
+    /** Returns the number of copied rows. */
+    long execute(CommandContext context) {
         context.requireWorkerThread();
         TemporaryTables tables = context.getState().getTemporaryTables();
         TableDraft draft = TableAlteration.applyActions(
@@ -52,6 +53,7 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
         }
         tables.getStore().commit();
         tables.dropTable(source);
+        return tables.getStore().getEntries(target.getPrimaryIndex()).size();
     }
 
     private QualifiedName requireUnusedName(QualifiedName name, TemporarySchema schema) {

@@ -129,13 +129,14 @@ public final class TemporaryTablePlanner {
             }
         }
         var alteration = new TemporaryTableAlteration(getTable(alter.name()), alter.actions(), names);
-        return SessionCommand.afterCommit(context -> {
+        return new SessionCommand(ExecutableStatement.Kind.LOCAL, true, (context, sink) -> {
             for (AlterAction action : alter.actions()) {
                 if (action instanceof AlterAction.RenameTo(TableName newName)) {
                     checkDatabase(names.resolveTable(newName));
                 }
             }
-            alteration.execute(context);
+            long rowCount = alteration.execute(context);
+            sink.setUpdateResult(rowCount, rowCount, 0, "Records: " + rowCount + "  Duplicates: 0  Warnings: 0");
         });
     }
 

@@ -1,11 +1,15 @@
 package io.blipdb.sql.ddl.online;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.RulesVersion;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -246,5 +250,30 @@ class ValueMigrationTest {
 
         assertThat(tables.listUnmigrated()).singleElement().asString().contains("0xFF");
         assertThat(client.query("SELECT * FROM t")).isEqualTo(rows);
+    }
+
+    @Test
+    void migrationThatAnEarlierReleaseHasStartedIsReplaced() throws InterruptedException {
+        client.execute("CREATE TABLE t (n INT, CONSTRAINT small CHECK (n < 100)); INSERT INTO t VALUES (50)");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n < 100", "n < 10");
+        tables.startNextChange().orElseThrow();
+        tables.getTransactions().executeEdit(editor -> {
+            Table table = tables.getTable("t");
+            String record = new String(CatalogCodec.encodeRecord(table.getDefinition()), UTF_8)
+                    .replaceAll(",\"rulesVersion\":\"\\w+\"", "");
+            editor.endPendingChange(table.getQualifiedName());
+            editor.putTable(new Table(CatalogCodec.decodeRecord(record.getBytes(UTF_8), TableDefinition.class)));
+            return true;
+        });
+        assertThat(TableMigration.isObsolete(tables.getTable("t").getPendingChange()))
+                .isTrue();
+
+        try (var _ = new SchemaChangeRecovery(tables.getTransactions(), new FakeLoadProbe(), Duration.ofMillis(20))) {
+            while (!tables.listUnmigrated().getFirst().contains("'small'")) {
+                Thread.sleep(10);
+            }
+        }
+
+        assertThat(tables.getTable("t").getDefinition().rulesVersion()).isEqualTo(RulesVersion.RELEASE_0_3);
     }
 }

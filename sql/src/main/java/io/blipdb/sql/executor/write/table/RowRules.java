@@ -43,6 +43,7 @@ public final class RowRules {
     /** The operands of each stored column whose values an earlier release may have computed differently. */
     private final Map<ColumnWriter, List<Integer>> earlierOperandPositions = new HashMap<>();
 
+    private final List<ColumnWriter> unverifiedColumns;
     private final List<BoundCheck> checks;
     private final @Nullable BoundCheck partitionCheck;
     private @Nullable BoundCheck replacementCheck;
@@ -54,10 +55,12 @@ public final class RowRules {
         generatedColumns = columns.stream()
                 .filter(writer -> writer.getColumn().isGenerated())
                 .toList();
-        for (ColumnWriter writer : generatedColumns) {
+        unverifiedColumns = generatedColumns.stream()
+                .filter(writer -> OutdatedValues.isUnverified(writer.getColumn(), table))
+                .toList();
+        for (ColumnWriter writer : unverifiedColumns) {
             Column column = writer.getColumn();
-            if (column.source().kind() == ValueSource.Kind.GENERATED_STORED
-                    && OutdatedValues.isUnverified(column, table)) {
+            if (column.source().kind() == ValueSource.Kind.GENERATED_STORED) {
                 earlierOperandPositions.put(
                         writer,
                         TableExpressions.findColumnNames(
@@ -149,6 +152,16 @@ public final class RowRules {
                     && operandPositions.stream()
                             .allMatch(position -> Objects.deepEquals(oldRow[position], newRow[position]));
         });
+    }
+
+    /** Verifies the values of an earlier release in a {@code row} that moves to a key which their migration may have passed. */
+    void verifyMovedRow(@Nullable Object[] row, WriteContext context) {
+        for (ColumnWriter column : unverifiedColumns) {
+            if (!Objects.deepEquals(row[column.getPosition()], column.computeDefault(row, context))) {
+                throw new SqlException(
+                        ErrorCode.TABLE_NEEDS_REBUILD, column.getColumn().name());
+            }
+        }
     }
 
     /** Keeps the value that {@code row} has for a generated column that {@code isKept} accepts. */

@@ -148,6 +148,9 @@ public final class TableWriter {
             action.applyAction(oldRow.values(), newRow, context, path);
         }
         long changedMask = rules.findChangedColumns(oldRow.values(), newRow);
+        if ((changedMask & primaryKeyMask) != 0) {
+            rules.verifyMovedRow(newRow, context);
+        }
         KeyConflict conflict = rewriteEntries(oldRow, newRow, changedMask, context.getTransaction());
         if (conflict != null) {
             throw path.depth() == 0
