@@ -13,3 +13,7 @@
 **Tests.** `conditionalWithADateIsNotATimeInterval` and `computedDateTimeIsNotATimeInterval` in `QueryComparisonTest`. For the open case, `SqlKnownIssuesTest.aggregatedDateTimeIsATimeInterval`.
 
 Cost: a query does not read an earlier functional index with such a call, until it is created again.
+
+## Closed
+
+A second argument with a date is error 1235 unless it is a column, a literal or a placeholder. So is a DATE column beside a time. `TimeAmounts` is deleted. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

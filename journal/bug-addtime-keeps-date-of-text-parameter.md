@@ -13,3 +13,7 @@ As the amount of another `ADDTIME` it gives NULL. Release 0.2.0 has the bug.
 [broke comparisons](bug-addtime-parameter-compares-with-today.md), and was undone.
 
 **Tests.** `parameterWithADateIsTheTimeIntervalOfMySql` in `ConversionComparisonTest`. Its `additionToAParameterIsATimeWhoseTextHasTheDate` and `sumOfADateParameterIsNotATimeInterval` are expected to fail.
+
+## Closed
+
+A first argument that is a placeholder with a date is error 1235. `CAST(? AS DATETIME)` works. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

@@ -1,6 +1,6 @@
 # A BIT or ZEROFILL column is copied to text differently
 
-**Found by** an independent test of clients. **Partly fixed.**
+**Found by** an independent test of clients.
 
 **Symptom.** `UPDATE` and `INSERT ... SELECT` store the value 1 in a VARCHAR as the byte 0x01 or as `0001`. MySQL 8.4 stores `1`. `ALTER TABLE ... MODIFY` agrees with MySQL for both types.
 
@@ -16,3 +16,7 @@ A `TEXT` or `BLOB` gets the digits of any value that is not a copy of a table co
 **Tests.** `WriteDifferentialTest.copiedNumberKeepsItsDisplayFormatOnlyInALargeObject`, and `computedNumberIsStoredInALargeObjectAsItsDigits` and `computedBitOfADerivedTableIsStoredAsItsDigits` in `QueryComparisonTest`. For the open cases, `SqlKnownIssuesTest.computedNumberIsStoredWithTheTextOfMySql`.
 
 Cost: replication refuses a new stored string column whose expression is a `ZEROFILL` column.
+
+## Closed
+
+In a derived table, `MIN` and `MAX` keep the format of their column. A grouped one that goes to a `TEXT` or `BLOB` is error 1235. For a computed FLOAT or DOUBLE, MySQL stores BlipDB's text under `SQL_BUFFER_RESULT`, and another without it. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

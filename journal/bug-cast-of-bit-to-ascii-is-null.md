@@ -1,6 +1,6 @@
 # A cast of BIT to ascii is NULL
 
-**Found by** an independent test of [a related fix](bug-cast-of-conditional-bit-is-unchecked.md). **Open.**
+**Found by** an independent test of [a related fix](bug-cast-of-conditional-bit-is-unchecked.md).
 
 **Symptom.** `CAST` or `CONVERT` to `ascii` of a `BIT` value with a byte above 127 gives NULL, where MySQL accepts the byte.
 
@@ -13,3 +13,7 @@ which gave `?` for `ascii` before, as a `utf8mb4` client of MySQL receives it. I
 Cost: none, since nothing changed.
 
 **Test.** `SqlKnownIssuesTest.castToAsciiAcceptsANonAsciiByte`.
+
+## Closed
+
+A byte above 127 as `ascii` is error 1235, also from a hexadecimal literal. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

@@ -17,3 +17,5 @@ Cost: a query does not read an earlier functional index with such a cast, until 
 ## Closed
 
 No statement has the rules of an earlier release any more. The [table migration](table-migration.md) reports the stored values that disagree, and `OutdatedValuesTest` repairs them in backups of each release.
+
+For a derived table MySQL gives `2`, and `2.00` with the hint `NO_MERGE`. BlipDB always gives `2.00`. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

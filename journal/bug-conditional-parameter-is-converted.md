@@ -1,6 +1,6 @@
 # A parameter of a conditional is converted where MySQL keeps it
 
-**Found by** an independent test of the fixes of queries. **Partly fixed.**
+**Found by** an independent test of the fixes of queries.
 
 **Symptom.** `SELECT IF(id = 1, ?, details)` returns `'[1,2]'` as `[1, 2]`, as do `COALESCE` and `GREATEST`. `FORMAT(IF(id = 1, ?, sold_on), 2)` with 5 is NULL, not `5.00`, and so is such a length of `LEFT`.
 `CAST` to text pads `'2'` beside a DECIMAL, and `DATE_FORMAT` loses a date beside a TIME. Release 0.2.0 agreed with MySQL.
@@ -24,3 +24,7 @@ MySQL also widens `COALESCE(column, ?)` to the parameter's derived type, so its 
 **Tests.** `ParameterComparisonTest` and `ConversionComparisonTest.parameterOfATemporalConditionalIsComparedWithListedNumbers`. For the open cases, `SqlKnownIssuesTest.textParameterBesideJsonIsSelectedUnchanged` and `parameterOfAConditionalIsConvertedOnlyToTheTypeOfItsReader`.
 
 **Cost.** Such a parameter is parsed once more. Speed was not measured.
+
+## Closed
+
+Error 1235 refuses a parameter that is no value of the derived type, selected JSON text that is not normalized, a temporal conditional with a parameter that is read as a number, and `COALESCE` of a parameter and a `BIT` or DECIMAL as text. `LENGTH` reads a parameter as text. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

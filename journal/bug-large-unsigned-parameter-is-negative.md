@@ -1,6 +1,6 @@
 # Connector/J sends a large unsigned parameter as a negative number
 
-**Found by** an independent test of the fixes of queries. **Partly fixed.**
+**Found by** an independent test of the fixes of queries.
 
 **Symptom.** With server-side statements and a `BigInteger` of 2^63 or more, `hash IN (?, 1)` and `hash = COALESCE(?, hash)` miss their row, and `SET hash = IF(id = 1, ?, hash)` gives 1264. Release 0.2.0 does the same.
 
@@ -14,3 +14,7 @@ The driver takes the unsigned flag only from the reported type, so the server re
 **Tests.** `parameterAboveTheSignedRangeKeepsItsValue` in `ParameterComparisonTest` and, for the open cases, in `SqlKnownIssuesTest`.
 
 **Cost.** In these positions `setObject` now wraps a negative number, as it does for MySQL.
+
+## Closed
+
+The driver sends the same bytes for both numbers, so no server can get both right. MySQL computes `? MOD hash` wrongly for -3, and BlipDB for a `BigInteger` of 2^64 - 3. A `BigDecimal` is right. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

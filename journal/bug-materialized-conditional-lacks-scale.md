@@ -1,6 +1,6 @@
 # A conditional that MySQL materializes lacks its common scale
 
-**Found by** an independent test of the fixes of queries. **Partly fixed.**
+**Found by** an independent test of the fixes of queries.
 
 **Symptom.** `GROUP_CONCAT(IF(id = 1, 0, price))` gives `0`, where MySQL gives `0.00`. So does that `IF` beside a window function, or in a join that is sorted by two tables.
 
@@ -15,3 +15,7 @@ That fix stays, because it corrects the more common plain select lists and `CONC
 **Cost.** None is known. Speed was not measured.
 
 **Tests.** `ConversionComparisonTest.groupConcatGivesAConditionalTheScaleOfMySql` and, for the open cases, `SqlKnownIssuesTest.materializedConditionalHasTheCommonScale`.
+
+## Closed
+
+A block with a window, and every number in `GROUP_CONCAT`, have the common scale. In a sorted join MySQL gives `0` or `0.00` by its join order, and BlipDB always `0`. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

@@ -1,4 +1,4 @@
-# TIMEDIFF accepts malformed text with a T (open)
+# TIMEDIFF accepts malformed text with a T
 
 **Found by** an independent test of the [fix of such text](bug-timediff-rejects-iso-text.md), which caused it.
 
@@ -10,3 +10,7 @@ For a literal with a `T` and a fraction, the text of the result has that fractio
 **Open.** No fix was tried. The earlier fix stays, since without it well-formed text gives NULL.
 
 **Test.** `ConversionComparisonTest.timeDifferenceOfUnusualIsoTextHasTheTextOfMySql`, expected to fail.
+
+## Closed
+
+Only a nonzero date with one `T` and an hour is rewritten. MySQL drops the fraction after a `T` and keeps it after a space; BlipDB always keeps it. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

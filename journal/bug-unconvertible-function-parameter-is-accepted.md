@@ -14,3 +14,7 @@ No check of literals was tried. It would make stored views fail that work today.
 **Tests.** `ParameterComparisonTest.unconvertibleArgumentOfAFunctionIsRefused` and, for the open case, `SqlKnownIssuesTest.literalOutsideTheCharacterSetOfAColumnIsRefused`.
 
 Cost: the error also comes if no row evaluates the expression, as in `id = 1 OR code = UPPER(?)`, where MySQL can succeed.
+
+## Closed
+
+The conversion of text to a smaller character set is checked where it is bound, so it covers literals and nested placeholders in every operator: error 1267. Stored views are exempt. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.

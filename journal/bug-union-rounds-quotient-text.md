@@ -14,3 +14,7 @@ It also keeps the digits of a quotient that `HAVING` or `ORDER BY` uses, or that
 **Tests.** `QueryComparisonTest.quotientInAUnionWithTextKeepsItsDigits` and, for the open cases, `SqlKnownIssuesTest.computedZeroInAUnionWithTextHasNoFraction` and `numberInAUnionWithTextHasTheDigitsOfMySql`.
 
 **Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).
+
+## Closed
+
+A computed zero, the YEAR 0, a binary column, and a FLOAT or `DOUBLE(M, D)` whose digits fit have the text of MySQL. Digits that do not fit, and the other quotients, are error 1235. See [the table of refusals](refused-operands.md), and `OperandComparisonTest`.
