@@ -63,6 +63,11 @@ public record Column(
         return visibility == Visibility.HIDDEN;
     }
 
+    /** Returns whether a statement must supply a value. */
+    public boolean lacksDefault() {
+        return source.kind() == ValueSource.Kind.NONE && (!nullable || source.isDropped());
+    }
+
     public boolean isRowId() {
         return source.kind() == ValueSource.Kind.ROW_ID;
     }

@@ -12,22 +12,25 @@ import org.jspecify.annotations.Nullable;
  * @param encodedConstant for CONSTANT; see {@link Column#decodeConstantDefault()}
  * @param hasCurrentRules true if release 0.3.0 has computed all values of a generated column. Only that release writes
  *     it, and {@link TableDefinition#rulesVersion()} supersedes it.
+ * @param isDropped whether DROP DEFAULT has left a nullable column without NULL as its default
  */
 public record ValueSource(
         Kind kind,
         @Nullable String expression,
         byte @Nullable [] encodedConstant,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasCurrentRules) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasCurrentRules,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped) {
     public static final ValueSource NONE = new ValueSource(Kind.NONE, null, null);
+    public static final ValueSource DROPPED = new ValueSource(Kind.NONE, null, null, null, true);
     public static final ValueSource AUTO_INCREMENT = new ValueSource(Kind.AUTO_INCREMENT, null, null);
 
     public ValueSource(Kind kind, @Nullable String expression, byte @Nullable [] encodedConstant) {
-        this(kind, expression, encodedConstant, null);
+        this(kind, expression, encodedConstant, null, false);
     }
 
     /** The mutually exclusive sources. */
     public enum Kind {
-        /** NULL for a nullable column; otherwise there is no default. */
+        /** NULL for a nullable column, unless {@link #isDropped}; otherwise there is no default. */
         NONE,
         /** A literal other than NULL. */
         CONSTANT,

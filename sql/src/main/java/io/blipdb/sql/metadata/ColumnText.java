@@ -80,7 +80,7 @@ final class ColumnText {
     private static String formatSource(Column column, ZoneId timeZone) {
         ValueSource source = column.source();
         return switch (source.kind()) {
-            case NONE -> column.nullable() && !column.type().isLargeObject() ? " DEFAULT NULL" : "";
+            case NONE -> !column.lacksDefault() && !column.type().isLargeObject() ? " DEFAULT NULL" : "";
             case CONSTANT ->
                 " DEFAULT " + formatLiteral(column.type(), requireNonNull(column.decodeConstantDefault()), timeZone);
             case EXPRESSION ->

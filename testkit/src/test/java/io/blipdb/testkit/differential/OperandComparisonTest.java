@@ -91,6 +91,22 @@ class OperandComparisonTest {
         assertThat(servers.executeOnNode(SALES + otherScript)).isEqualTo(result);
     }
 
+    @ParameterizedTest
+    @CsvFileSource(resources = "/differential/operands/unsupported.txt", delimiter = '|', quoteCharacter = '"')
+    void unsupportedStatementFails(String script, int errorCode) throws Exception {
+        assertThat(servers.executeOnMySql(SALES + script)).doesNotStartWith("error");
+        assertThat(servers.executeOnNode(SALES + script)).isEqualTo("error " + errorCode);
+    }
+
+    /** A view of an earlier release can have a comparison that a new one cannot have. Here its table changes instead. */
+    @Test
+    void storedViewIsExemptFromTheChecksOfCollations() throws Exception {
+        assertThat(servers.executeOnNode(SALES + """
+                CREATE VIEW report AS SELECT CONCAT(note, 'é'), CONCAT(general, name) = 'aa' FROM sale;
+                ALTER TABLE sale MODIFY note TEXT CHARACTER SET ascii, MODIFY name VARCHAR(9) COLLATE utf8mb4_unicode_ci;
+                SELECT * FROM report""")).isEqualTo("[aé, 1]");
+    }
+
     /** Connector/J sends -3 and the BigInteger 2^64 - 3 as the same bytes, with the sign that PREPARE has reported. */
     @Test
     void arithmeticOperandIsSignedWhereMySqlLosesANegativeOne() throws Exception {

@@ -88,6 +88,14 @@ class MariaDbFollowerTest {
     }
 
     @Test
+    void nullableColumnDefaultsToNullAfterDropDefault() throws Exception {
+        followScript(
+                "GRANT INSERT ON shop.* TO seller@localhost; CREATE TABLE shop.sale (price INT DEFAULT 1); ALTER TABLE shop.sale ALTER price DROP DEFAULT");
+
+        assertEqualErrorCodes(PASSWORD, "INSERT INTO shop.sale () VALUES ()");
+    }
+
+    @Test
     void rowWithACompressedColumnIsFollowed() throws Exception {
         followScript("CREATE TABLE shop.mail (id INT PRIMARY KEY, body TEXT)");
 

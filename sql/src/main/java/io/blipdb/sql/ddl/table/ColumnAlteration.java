@@ -11,6 +11,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.AlterAction.AddColumn;
@@ -140,9 +141,16 @@ final class ColumnAlteration {
         }
         return column.withSource(
                 action.defaultValue() == null
-                        ? ValueSource.NONE
+                        ? getDroppedSource(column)
                         : ColumnFactory.createDefault(
                                 column, action.defaultValue(), action.expressionDefault(), context));
+    }
+
+    /** In MariaDB, a nullable column then defaults to NULL. */
+    private ValueSource getDroppedSource(Column column) {
+        return column.nullable() && !(context instanceof StatementContext statement && statement.isFromMariaDb())
+                ? ValueSource.DROPPED
+                : ValueSource.NONE;
     }
 
     private Column convertCharacterSet(Column column, Collation collation) {

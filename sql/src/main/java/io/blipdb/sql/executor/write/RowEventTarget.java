@@ -218,7 +218,8 @@ final class RowEventTarget {
     private void fillDefaults(BitSet columns, @Nullable Object[] row, WriteContext context) {
         for (ColumnWriter column : writer.getRules().getColumns()) {
             if (!containsColumn(columns, column.getPosition())
-                    && !column.getColumn().isGenerated()) {
+                    && !column.getColumn().isGenerated()
+                    && !column.getColumn().source().isDropped()) {
                 row[column.getPosition()] = column.computeDefault(row, context);
             }
         }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
@@ -75,7 +74,7 @@ public record TableColumn(SourceTable table, int position) {
         if (column.source().expression() != null) {
             throw new SqlException(ErrorCode.DEFAULT_AS_VAL_GENERATED);
         }
-        if (!column.nullable() && column.source().kind() == ValueSource.Kind.NONE) {
+        if (column.lacksDefault()) {
             throw new SqlException(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
         }
         return new Constant(

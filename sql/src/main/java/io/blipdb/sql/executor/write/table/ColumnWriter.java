@@ -55,7 +55,7 @@ public final class ColumnWriter {
 
     /** Returns whether omitting the column is invalid. An ENUM defaults to its first member. */
     public boolean lacksDefault() {
-        return isRequired() && column.type().kind() != TypeKind.ENUM;
+        return column.lacksDefault() && column.type().kind() != TypeKind.ENUM;
     }
 
     public boolean hasComputedDefault() {
