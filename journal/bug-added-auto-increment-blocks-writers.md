@@ -1,4 +1,4 @@
-# Adding an AUTO_INCREMENT column serializes the table's writers (partly fixed)
+# Adding an AUTO_INCREMENT column serializes the table's writers
 
 **Found by** an independent test of the operator's tools.
 
@@ -15,3 +15,10 @@ which would otherwise conflict with each reservation. That was not tried.
 **Tests.** `PendingChangeTest.updateOfANumberedRowDoesNotBlockOtherWriters` and, as an expected failure, `insertsDoNotWaitForEachOtherWhileAnAutoIncrementColumnIsAdded` in `DefinitionKnownIssuesTest`.
 
 **Cost.** None is known.
+
+## Closed
+
+The change now runs as `LOCK=SHARED`. It first waits for open writers, and later ones wait for it, so none holds the counter, and none can starve the copy.
+The lock is part of the pending change, or a node that continued it would have the bug again.
+
+**Test.** `LockingChangeTest`.

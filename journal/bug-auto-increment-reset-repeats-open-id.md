@@ -18,3 +18,12 @@ A reset does not wait either if its statement also copies the table, as with `MO
 **Tests.** `autoIncrementResetSkipsTheIdOfAnOpenTransaction` in `DefinitionLockTest` and, as an expected failure, in `DefinitionKnownIssuesTest`.
 
 **Cost.** Such a reset can wait for open inserts. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).
+
+## Closed
+
+Lowering the counter [locks the table](publication-waits-for-row-locks.md), and a transaction's first insert into a table in which it has no lock takes one through the log.
+That is one round for each such table, and not for each insert. A first statement needs it instead of its barrier.
+
+Asking every node for the ids of its open transactions was rejected: a routed transaction whose node has failed is on no node, and the open transaction would still get 1213.
+
+**Test.** `autoIncrementResetSkipsTheIdOfAnOpenTransaction` and `autoIncrementResetWaitsForEachOfOverlappingInserters` of `DefinitionLockTest`.

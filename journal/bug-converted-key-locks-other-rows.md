@@ -1,4 +1,4 @@
-# Locks cover other rows after a key is converted (open)
+# Locks cover other rows after a key is converted
 
 **Found by** an independent test of [the undone wait for row locks](bug-primary-key-change-locks-free-rows.md).
 
@@ -11,3 +11,9 @@ A new first `ENUM` member does the same. After a change to or from `VARCHAR`, a 
 Two holders are worse than a skipped row. A complete fix has to compute each row's former key, as for [new keys](bug-new-key-ignores-row-locks.md).
 
 **Test.** `TableCopyLockTest.lockCoversNoOtherRowAfterConversionOfPrimaryKey`.
+
+## Closed
+
+The publication [waits for row locks](publication-waits-for-row-locks.md), and former keyspaces are gone. No lock is compared with converted keys any more.
+
+**Test.** `TableCopyLockTest.waitingChangeHidesNoFreeRow`.

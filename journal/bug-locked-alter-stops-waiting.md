@@ -9,3 +9,9 @@ So does BlipDB if the holder commits after 1 s.
 The waiting session would have to record progress.
 
 **Test.** `DefinitionLockTest.alterTableWithALockWaitsForARowLockUntilItsTimeout`, which is expected to fail.
+
+## Closed
+
+The change becomes pending only [with its lock](publication-waits-for-row-locks.md), so there is nothing to take over while it waits.
+
+**Test.** `LockingChangeTest.changeDoesNotStartBeforeAnEarlierWriterEnds` and `TableCopyLockTest.changeTimesOutAndLeavesTheTableUnchanged`.

@@ -14,3 +14,9 @@ MySQL 8.4 lets the first transaction finish.
 **Test.** `lockTablesWaitsForRowLockAfterCopy` and `dropWaitsForRowLockAfterCopy` of `TableCopyLockTest`. `lockExcludesAfterSeventeenCopies` is expected to fail.
 
 **Cost.** These statements also wait for the earlier holders. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).
+
+## Closed
+
+The publication [waits for row locks](publication-waits-for-row-locks.md), and former keyspaces are gone. No lock outlasts even one copy, and a node of release 0.2.0 can no longer be a member.
+
+**Test.** `TableCopyLockTest.lockExcludesDuringCopy`, and `FormerKeyspaceLockTest` for the locks of release 0.3.0.

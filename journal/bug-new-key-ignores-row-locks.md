@@ -10,3 +10,9 @@
 Only its own node knows the values of an uncommitted row, so for an added key either the change or unrelated inserts would have to wait for open writers.
 
 **Test.** Two expected failures in `TableCopyLockTest`.
+
+## Closed
+
+The publication [waits for row locks](publication-waits-for-row-locks.md), and former keyspaces are gone. So does dropping an index.
+
+**Test.** `changeOfAKeyWaitsForTheHolder` and `addedUniqueKeyCoversAnOpenInsert` of `TableCopyLockTest`.

@@ -11,6 +11,7 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
@@ -149,7 +150,7 @@ final class TransactionData implements TransactionLocks.Statement {
         Access read = Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE);
         if (Keys.getKeyspaceId(key) != Keys.CATALOG_KEYSPACE_ID) {
             locks.claimCurrentRead(read);
-        } else if (locks.excludesReaders()) {
+        } else if (settings.getStatementKind() != StatementKind.BACKGROUND) {
             locks.getClaims().addDefinitionRead(read);
         }
     }

@@ -935,7 +935,19 @@ final class TransactionLocks {
             return new Confirmation(isExecuting).lockReads();
         }
 
+        /** One explicit lock in the table makes a change of its keys, or of its AUTO_INCREMENT counter, wait for an inserter. */
         private CompletableFuture<@Nullable Void> lockRemainingClaims() {
+            if (claims.insertedKeys.isEmpty()
+                    || manager.holdsLockInKeyspace(
+                            owner,
+                            Keys.getKeyspaceId(claims.insertedKeys.getFirst().key()))) {
+                return reserveDelta();
+            }
+            List<Access> locks = LockSets.coverAccesses(claims.insertedKeys.subList(0, 1));
+            return acquireLocks(locks, locks, LockPurpose.PROGRESS, this::reserveDelta);
+        }
+
+        private CompletableFuture<@Nullable Void> reserveDelta() {
             CounterReservations.Claim reservation = claims.reservation;
             return reservation == null
                     ? lockImplicitly()

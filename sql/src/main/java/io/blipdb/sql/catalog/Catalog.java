@@ -1,5 +1,7 @@
 package io.blipdb.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -132,8 +134,13 @@ public final class Catalog {
         return objects.accounts;
     }
 
+    /** Returns whether LOCK TABLES or a pending change locks a table. */
     public boolean hasTableLocks() {
-        return !objects.tableLocks.isEmpty();
+        return !objects.tableLocks.isEmpty()
+                || (!objects.changingTables.isEmpty()
+                        && objects.changingTables.values().stream()
+                                .anyMatch(table ->
+                                        requireNonNull(table.getPendingChange()).tableLock() != null));
     }
 
     /** Returns the locks of LOCK TABLES on {@code table}, including those of members that have left the view. */

@@ -62,6 +62,10 @@ public record Progress(
         transaction.put(CatalogKeys.encodeProgressKey(changeId), CatalogCodec.encodeRecord(this), ColumnMask.ALL);
     }
 
+    public Progress afterEmptyBatch() {
+        return new Progress(phase, nextKey, rowCount, batchCount + 1, failure);
+    }
+
     public Progress withFailure(SqlException error) {
         return new Progress(
                 phase, nextKey, rowCount, batchCount, new Failure(error.getCode(), requireNonNull(error.getMessage())));

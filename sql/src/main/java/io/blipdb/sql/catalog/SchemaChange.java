@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectionId the connection of that client, whose named locks last until the change ends; null likewise
  * @param recomputesStoredColumns whether the copy computes unchanged stored columns again; null likewise
  * @param generatedValues null if they are kept unchecked
+ * @param tableLock the lock that the change holds on its table while it is pending, or null
  */
 public record SchemaChange(
         int id,
@@ -33,7 +34,14 @@ public record SchemaChange(
         @Nullable Long clusterId,
         @Nullable Long connectionId,
         @Nullable Boolean recomputesStoredColumns,
-        @Nullable GeneratedValues generatedValues) {
+        @Nullable GeneratedValues generatedValues,
+        @Nullable LockType tableLock) {
+    /** SHARED excludes the table's writers, and EXCLUSIVE also its readers. */
+    public enum LockType {
+        SHARED,
+        EXCLUSIVE
+    }
+
     /** What happens to the stored generated values whose expressions and operands stay as they are. */
     public enum GeneratedValues {
         /** Those that depend on the session must equal their expression in the change's time zone. */

@@ -65,6 +65,10 @@ public final class Table {
         return hasHiddenPrimaryKey() ? getIndexes().subList(1, getIndexes().size()) : getIndexes();
     }
 
+    public List<Integer> listKeyspaceIds() {
+        return getIndexes().stream().map(Index::keyspaceId).toList();
+    }
+
     public Index getPrimaryIndex() {
         return getIndexes().getFirst();
     }

@@ -12,6 +12,8 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.LockedRowsException;
+import io.blipdb.sql.ddl.edit.RowLockWait;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
@@ -31,14 +33,15 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.SqlLocale;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
 final class AlterTableStatement {
@@ -54,7 +57,7 @@ final class AlterTableStatement {
                 TableStatements.lockNewName(statement.name(), newName, context);
             }
         }
-        Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
+        Optional<SchemaChange> pendingChange = computeEditAfterRowLocks(context, editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
             SchemaChange change = createChange(
@@ -71,8 +74,32 @@ final class AlterTableStatement {
             checkAlgorithm(statement, table, change.target(), visitsRows);
             return visitsRows ? Optional.of(change) : Optional.empty();
         });
-        pendingChange.ifPresent(change -> finishChange(statement, name, change, context));
+        pendingChange.ifPresent(change -> SchemaChanges.finishChange(
+                context.disableInterruption().transactions(),
+                change.id(),
+                context.loadProbe(),
+                () -> checkInterruption(context)));
         context.sink().setUpdateResult(0, 0, 0, "Records: 0  Duplicates: 0  Warnings: 0");
+    }
+
+    /** Repeats {@code body} until it gets its table locks. Only the waits count towards the lock wait timeout. */
+    private static <T> T computeEditAfterRowLocks(DefinitionContext context, Function<CatalogEditor, T> body) {
+        Duration waitTime = Duration.ZERO;
+        while (true) {
+            try {
+                return context.computeEdit(body);
+            } catch (LockedRowsException failure) {
+                var wait = new RowLockWait(context.transactions().manager(), failure);
+                waitTime = waitTime.plus(CatalogEditor.TABLE_LOCK_TIMEOUT);
+                do {
+                    if (waitTime.compareTo(context.transactions().lockWaitTimeout()) >= 0) {
+                        throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+                    }
+                    context.sleep(RowLockWait.POLL_INTERVAL);
+                    waitTime = waitTime.plus(RowLockWait.POLL_INTERVAL);
+                } while (!wait.pollEnd());
+            }
+        }
     }
 
     private static Set<String> getColumnNames(List<Column> columns) {
@@ -82,32 +109,18 @@ final class AlterTableStatement {
                 .collect(Collectors.toSet());
     }
 
-    private static void finishChange(
-            SchemaStatement.AlterTable statement, QualifiedName name, SchemaChange change, DefinitionContext context) {
-        Consumer<Runnable> finish = interruptCheck -> SchemaChanges.finishChange(
-                context.disableInterruption().transactions(), change.id(), context.loadProbe(), interruptCheck);
-        AtomicBoolean hasStarted = new AtomicBoolean();
-        Runnable completion = () -> {
-            hasStarted.set(true);
-            finish.accept(() -> checkInterruption(context));
-        };
-        for (AlterAction action : statement.actions()) {
-            if (action instanceof AlterAction.RequireLock(boolean exclusive)) {
-                try {
-                    context.session().runWithTableLock(name, exclusive, completion);
-                } catch (SqlException | TransactionException failure) {
-                    if (hasStarted.get()) {
-                        throw failure;
-                    }
-                    // The change is pending already, so it is either cancelled or has an unknown outcome.
-                    finish.accept(() -> {
-                        throw failure;
-                    });
-                }
-                return;
-            }
+    /** The rows get the values of a new AUTO_INCREMENT column from one counter, so as in MySQL their writers have to wait. */
+    private static SchemaChange.@Nullable LockType chooseLock(List<AlterAction> actions, Table table, Table target) {
+        if (actions.contains(new AlterAction.RequireLock(true))) {
+            return SchemaChange.LockType.EXCLUSIVE;
         }
-        completion.run();
+        boolean addsAutoIncrement = target.getColumns().stream()
+                .filter(Column::isAutoIncrement)
+                .anyMatch(column -> table.getColumns().stream()
+                        .noneMatch(oldColumn -> oldColumn.slot() == column.slot() && oldColumn.isAutoIncrement()));
+        return addsAutoIncrement || actions.contains(new AlterAction.RequireLock(false))
+                ? SchemaChange.LockType.SHARED
+                : null;
     }
 
     /**
@@ -179,7 +192,8 @@ final class AlterTableStatement {
                 recomputesStoredColumns,
                 repairsValues
                         ? SchemaChange.GeneratedValues.REPAIR
-                        : comparesValues ? SchemaChange.GeneratedValues.COMPARE : null);
+                        : comparesValues ? SchemaChange.GeneratedValues.COMPARE : null,
+                chooseLock(statement.actions(), table, target));
     }
 
     /**

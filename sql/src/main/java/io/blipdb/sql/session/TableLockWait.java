@@ -5,16 +5,16 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.lock.ExcludingLock;
 import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.variable.SystemVariable;
 import org.jspecify.annotations.Nullable;
 
-/** Holds back one statement while LOCK TABLES of another session excludes it, for at most {@code lock_wait_timeout}. */
+/** Holds back one statement while another session's LOCK TABLES or schema change excludes it, for at most {@code lock_wait_timeout}. */
 final class TableLockWait {
     private final Session session;
     private final boolean isReplay;
@@ -31,14 +31,20 @@ final class TableLockWait {
         Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
         for (TableUse use : plan.tableUses()) {
             locks.checkTableIsLocked(use);
-            TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
+            ExcludingLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
             boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());
-            TableLock laterLock = mayWait ? null : locks.findExcludingLock(latestCatalog, use);
+            ExcludingLock laterLock = mayWait ? null : locks.findExcludingLock(latestCatalog, use);
             if (laterLock != null && (!keepsSnapshot(plan, transaction) || transaction.isFenced())) {
                 // A writer from before the lock may hold row locks that the holder needs. If so, this fails it.
-                locks.advanceSnapshot(transaction, laterLock);
+                laterLock.advanceSnapshot(transaction);
             }
             if (isExcluded(latestCatalog, use)) {
+                ExcludingLock lock = locks.findExcludingLock(latestCatalog, use);
+                if (lock != null && lock.mayWaitFor(transaction)) {
+                    throw new TransactionException(
+                            TransactionException.Reason.DEADLOCK,
+                            "The transaction holds a row lock in the locked table " + use.table());
+                }
                 transaction.releaseDefinitionLocks();
                 throw TableLocks.createWait();
             }
@@ -47,7 +53,7 @@ final class TableLockWait {
                     && (plan.changesData() || plan.hasLockingRead())
                     && latestCatalog.getVersion() > snapshotCatalog.getVersion();
             if (snapshotLock != null && !keepsSnapshot(plan, transaction) && !passesReleasedLock) {
-                locks.advanceSnapshot(transaction, snapshotLock);
+                snapshotLock.advanceSnapshot(transaction);
             }
         }
     }

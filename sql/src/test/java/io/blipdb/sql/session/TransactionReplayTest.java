@@ -257,9 +257,14 @@ class TransactionReplayTest {
     @Test
     void writeThatPrecedesASchemaChangeIsReplayedOnTheNewSchema() {
         first.execute("BEGIN; INSERT INTO item VALUES (3, 30, '3')");
-        second.execute("CREATE INDEX amount ON item (amount)");
+        var change = second.submit("CREATE INDEX amount ON item (amount)");
+        while (database.getTransactionManager().listLockWaits(1).isEmpty()) {
+            assertThat(change).isNotDone();
+        }
+        first.execute("COMMIT");
 
-        assertThat(first.query("COMMIT; SELECT id FROM item FORCE INDEX (amount) WHERE amount = 30"))
+        assertThat(TestConnection.getErrorNumber(change)).isZero();
+        assertThat(first.query("SELECT id FROM item FORCE INDEX (amount) WHERE amount = 30"))
                 .containsExactly("3");
     }
 

@@ -44,38 +44,6 @@ class DefinitionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "auto_increment_reset_repeats_open_id", message = "the id after the reset")
-    void autoIncrementResetSkipsTheIdOfAnOpenTransaction() {
-        String insert = "INSERT INTO shop.sale () VALUES ()";
-        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY); BEGIN; " + insert);
-        List<String> firstId = queryValues(holder, "SELECT LAST_INSERT_ID()");
-
-        cluster.executeStatement(other, "ALTER TABLE shop.sale AUTO_INCREMENT = 1");
-        CompletableFuture<Response> secondInsert = other.submitStatement(insert);
-
-        assertThat(cluster.awaitResult(secondInsert).errorNumber())
-                .as("the error of inserting the id after the reset")
-                .isZero();
-        assertThat(queryValues(other, "SELECT LAST_INSERT_ID()"))
-                .as("the id after the reset")
-                .isNotEqualTo(firstId);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "added_auto_increment_blocks_writers", message = "the second insert.*but was: 1205")
-    void insertsDoNotWaitForEachOtherWhileAnAutoIncrementColumnIsAdded() {
-        SimulatedConnection inserter = cluster.openConnection(0);
-        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY); INSERT INTO shop.sale VALUES (1)");
-        startPausedChange("ALTER TABLE shop.sale ADD number INT AUTO_INCREMENT UNIQUE");
-        cluster.executeScript(holder, "BEGIN; INSERT INTO shop.sale VALUES (2)");
-        cluster.executeStatement(inserter, "SET innodb_lock_wait_timeout = 1");
-
-        Response insert = cluster.awaitResult(inserter.submitStatement("INSERT INTO shop.sale VALUES (3)"));
-
-        assertThat(insert.errorNumber()).as("the second insert").isZero();
-    }
-
-    @Test
     void statementBehindASchemaChangeTimesOut() throws InterruptedException {
         SimulatedConnection waiter = cluster.openConnection(0);
         cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT PRIMARY KEY); INSERT INTO shop.sale VALUES (1)");
@@ -147,6 +115,7 @@ class DefinitionKnownIssuesTest {
                             null,
                             null,
                             clusterId,
+                            null,
                             null,
                             null,
                             null);

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,17 +37,22 @@ class DefinitionLockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"KEY", "UNIQUE"})
-    void autoIncrementResetSkipsTheIdOfAnOpenTransaction(String indexKind) {
+    @CsvSource(delimiter = '|', textBlock = """
+            buyer INT, KEY (buyer) | AUTO_INCREMENT = 1
+            buyer INT UNIQUE       | AUTO_INCREMENT = 1
+            buyer INT              | AUTO_INCREMENT = 1
+            buyer INT              | MODIFY buyer CHAR(9), AUTO_INCREMENT = 1
+            """)
+    void autoIncrementResetSkipsTheIdOfAnOpenTransaction(String buyerDefinition, String action) {
         SimulatedConnection observer = cluster.openConnection(1);
         String insert = "INSERT INTO shop.sale () VALUES ()";
         cluster.executeScript(
                 holder,
-                "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY, buyer INT, " + indexKind
-                        + " (buyer)); BEGIN; " + insert);
+                "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY, " + buyerDefinition + "); BEGIN; "
+                        + insert);
         List<String> firstId = queryValues(holder, "SELECT LAST_INSERT_ID()");
 
-        CompletableFuture<Response> reset = other.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 1");
+        CompletableFuture<Response> reset = other.submitStatement("ALTER TABLE shop.sale " + action);
         checkState(cluster.waitUntil(() -> reset.isDone()
                 || !queryValues(observer, "SELECT 1 FROM performance_schema.data_lock_waits")
                         .isEmpty()));
@@ -63,6 +67,25 @@ class DefinitionLockTest {
         assertThat(queryValues(other, "SELECT LAST_INSERT_ID()"))
                 .as("the id after the reset")
                 .isNotEqualTo(firstId);
+    }
+
+    @Test
+    void autoIncrementResetWaitsForEachOfOverlappingInserters() {
+        String insert = "BEGIN; INSERT INTO shop.sale () VALUES ()";
+        List<SimulatedConnection> inserters = List.of(holder, cluster.openConnection(2));
+        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY); " + insert);
+
+        CompletableFuture<Response> reset = other.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 1");
+        for (int round = 0; round < 5; round++) {
+            cluster.executeScript(inserters.get((round + 1) % 2), insert);
+            cluster.executeStatement(inserters.get(round % 2), "COMMIT");
+        }
+        cluster.executeStatement(inserters.get(1), "COMMIT");
+
+        assertThat(cluster.awaitResult(reset).errorNumber()).isZero();
+        cluster.executeStatement(other, "INSERT INTO shop.sale () VALUES ()");
+        assertThat(queryValues(other, "SELECT COUNT(*) FROM shop.sale HAVING MAX(id) = LAST_INSERT_ID()"))
+                .containsExactly("7");
     }
 
     @Test
@@ -118,17 +141,6 @@ class DefinitionLockTest {
         }));
         assertThat(queryValues(other, "SELECT data_type FROM information_schema.columns WHERE column_name = 'price'"))
                 .containsExactly("int");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "locked_alter_stops_waiting", message = "the error of the waiting change.*but was: 0")
-    void alterTableWithALockWaitsForARowLockUntilItsTimeout() {
-        cluster.executeScript(holder, "BEGIN; SELECT * FROM shop.seat WHERE id = 1 FOR UPDATE");
-        cluster.executeStatement(other, "SET lock_wait_timeout = 60");
-
-        Response response = cluster.awaitResult(other.submitStatement(TABLE_COPY + ", LOCK = SHARED"));
-
-        assertThat(response.errorNumber()).as("the error of the waiting change").isEqualTo(1205);
     }
 
     @Test

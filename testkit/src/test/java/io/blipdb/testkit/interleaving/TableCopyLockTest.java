@@ -1,9 +1,9 @@
 package io.blipdb.testkit.interleaving;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,8 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The row locks of a transaction that is open while ALTER TABLE copies their table. */
+/** ALTER TABLE that changes the keys of a table while transactions hold locks in it. */
 @Timeout(300)
 class TableCopyLockTest {
     private static final String COPY_ACTION = "MODIFY price DECIMAL(10, 2)";
@@ -23,7 +24,9 @@ class TableCopyLockTest {
 
     private final SimulatedConnection holder = cluster.openConnection(0);
     private final SimulatedConnection waiter = cluster.openConnection(1);
+    private final SimulatedConnection changer = cluster.openConnection(2);
 
+    /** The timeout of the waiter, in virtual time, also checks that an attempt to publish delays it for less than 1 s. */
     @BeforeEach
     void beginTransactions() {
         cluster.executeScript(holder, """
@@ -33,6 +36,7 @@ class TableCopyLockTest {
                 INSERT INTO t VALUES (7, 70, 0, 1), (8, 80, 0, 2);
                 BEGIN""");
         cluster.executeScript(waiter, "USE d; SET innodb_lock_wait_timeout = 1; BEGIN");
+        cluster.executeStatement(changer, "USE d");
     }
 
     @ParameterizedTest
@@ -48,198 +52,242 @@ class TableCopyLockTest {
             INSERT INTO t VALUES (9, 90, 0, 3)         | INSERT INTO t VALUES (10, 90, 0, 4)               | 1205
             UPDATE t SET paid = 1 WHERE id = 7         | UPDATE t SET paid = 2 WHERE id = 7                | 1205
             """)
-    void lockExcludesAfterCopy(String holderSql, String waiterSql, int expectedError) {
+    void lockExcludesDuringCopy(String holderSql, String waiterSql, int expectedError) {
         cluster.executeStatement(holder, holderSql);
-        alterTable(COPY_ACTION);
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
 
         assertWaiterError(waiterSql, expectedError);
         // A failed statement must not leave a lock that admits its repetition.
         assertWaiterError(waiterSql, expectedError);
 
-        cluster.executeStatement(holder, "ROLLBACK");
+        cluster.executeStatement(waiter, "ROLLBACK");
+        finishChange(change, "ROLLBACK");
         assertWaiterError(waiterSql, 0);
     }
 
-    @Test
-    void waiterReadsCommitOfHolderAfterSeveralChanges() {
-        cluster.executeStatement(holder, LOCKING_READ);
-        alterTable(COPY_ACTION);
-        alterTable("ADD note INT");
-        alterTable("MODIFY price VARCHAR(20)");
-        CompletableFuture<Response> read =
-                waiter.submitStatement("SELECT paid INTO @paid FROM t WHERE id = 7 FOR UPDATE");
-        cluster.runUntil(read::isDone, Duration.ofMillis(100));
-        assertThat(read).isNotDone();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MODIFY id VARCHAR(10)                     | SELECT 1 FROM t WHERE id = 7 FOR UPDATE    | SELECT 1 FROM t WHERE id = '7' FOR UPDATE
+            DROP PRIMARY KEY, ADD PRIMARY KEY (code)  | SELECT 1 FROM t WHERE id = 7 FOR UPDATE    | DELETE FROM t WHERE code = 70
+            DROP INDEX code                           | SELECT 1 FROM t WHERE code = 90 FOR UPDATE | INSERT INTO t VALUES (9, 90, 0, 3)
+            MODIFY code DECIMAL(10)                   | SELECT 1 FROM t WHERE code = 90 FOR UPDATE | INSERT INTO t VALUES (9, 90, 0, 3)
+            ADD INDEX (price)                         | INSERT INTO t VALUES (9, 90, 0, 3)         | SELECT 1 FROM t WHERE price = 3 FOR UPDATE
+            """)
+    void changeOfAKeyWaitsForTheHolder(String action, String holderSql, String waiterSql) {
+        cluster.executeStatement(holder, holderSql);
+        CompletableFuture<Response> change = startChange(action);
 
-        cluster.executeScript(holder, "UPDATE t SET paid = 8 WHERE id = 7; COMMIT");
+        assertWaiterError(waiterSql, 1205);
 
-        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
-        assertWaiterError("INSERT INTO t (id) VALUES (@paid)", 1062);
+        cluster.executeStatement(waiter, "ROLLBACK");
+        finishChange(change, "COMMIT");
     }
 
     @Test
-    void earlierWaiterReadsCommitOfHolder() {
-        cluster.executeStatement(waiter, "SET innodb_lock_wait_timeout = 3600");
-        cluster.executeStatement(holder, LOCKING_READ);
-        CompletableFuture<Response> read =
-                waiter.submitStatement("SELECT paid INTO @paid FROM t WHERE id = 7 FOR UPDATE");
-        cluster.runUntil(read::isDone, Duration.ofMillis(100));
-        alterTable(COPY_ACTION);
-
-        cluster.executeScript(holder, "UPDATE t SET paid = 8 WHERE id = 7; COMMIT");
-
-        assertThat(cluster.awaitResult(read).errorNumber()).isZero();
-        assertThat(cluster.executeStatement(waiter, "SELECT @paid").rows())
-                .isEqualTo(cluster.executeStatement(holder, "SELECT 8").rows());
-    }
-
-    @Test
-    void skipLockedSkipsRowAfterCopy() {
-        cluster.executeStatement(holder, LOCKING_READ);
-        alterTable(COPY_ACTION);
-
-        assertThat(cluster.executeStatement(waiter, "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
-                        .rows())
-                .isEqualTo(cluster.executeStatement(waiter, "SELECT id FROM t WHERE id = 8")
-                        .rows());
-    }
-
-    @Test
-    void readCommittedWaitsForInsertAfterCopy() {
+    void addedUniqueKeyCoversAnOpenInsert() {
         cluster.executeStatement(holder, "INSERT INTO t VALUES (9, 90, 0, 3)");
-        alterTable(COPY_ACTION);
-        cluster.executeScript(waiter, "COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN");
 
-        assertWaiterError("SELECT id FROM t WHERE id > 8 FOR UPDATE", 1205);
+        finishChange(startChange("ADD UNIQUE (price)"), "COMMIT");
+
+        assertWaiterError("INSERT INTO t VALUES (10, 100, 0, 3)", 1062);
     }
 
     @Test
-    @ExpectedFailure(issue = "new_key_ignores_row_locks", message = "the error of the waiter")
-    void lockExcludesAfterConversionOfPrimaryKey() {
-        cluster.executeStatement(holder, LOCKING_READ);
-        alterTable("MODIFY id VARCHAR(10)");
+    void copyOfAParentWaitsForAnOpenChild() {
+        cluster.executeScript(holder, """
+                CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES t (id));
+                BEGIN;
+                INSERT INTO child VALUES (7)""");
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
 
-        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
-    }
+        assertWaiterError(LOCKING_READ, 1205);
 
-    @Test
-    @ExpectedFailure(issue = "converted_key_locks_other_rows", message = "the free row")
-    void lockCoversNoOtherRowAfterConversionOfPrimaryKey() {
-        cluster.executeScript(waiter, "INSERT INTO t VALUES (70, 700, 0, 3); COMMIT");
-        cluster.executeStatement(holder, "SELECT paid FROM t WHERE id = 70 FOR UPDATE");
-        alterTable("MODIFY id DECIMAL(10, 1)");
-
-        assertThat(cluster.executeStatement(waiter, "SELECT price FROM t WHERE id = 7 FOR UPDATE SKIP LOCKED")
-                        .listKeys())
-                .as("the free row")
-                .containsExactly("1");
+        cluster.executeStatement(waiter, "ROLLBACK");
+        finishChange(change, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
     }
 
     @ParameterizedTest
-    @CsvSource({"MODIFY id VARCHAR(10)", "'DROP PRIMARY KEY, ADD PRIMARY KEY (code)'"})
-    void changeOfPrimaryKeyLocksNoFreeRow(String action) {
-        cluster.executeStatement(holder, LOCKING_READ);
-        CompletableFuture<Response> change = startDefinition("ALTER TABLE d.t " + action);
+    @ValueSource(
+            strings = {
+                COPY_ACTION,
+                "MODIFY id DECIMAL(10, 1)",
+                "DROP PRIMARY KEY, ADD PRIMARY KEY (code)",
+                "DROP INDEX code"
+            })
+    void waitingChangeHidesNoFreeRow(String action) {
+        SimulatedConnection reader = cluster.openConnection(0);
+        cluster.executeScript(waiter, "INSERT INTO t VALUES (70, 700, 0, 3); COMMIT; BEGIN");
+        cluster.executeStatement(holder, "SELECT paid FROM t WHERE id = 70 FOR UPDATE");
+        CompletableFuture<Response> change = startChange(action);
 
-        assertThat(cluster.executeStatement(waiter, "SELECT id FROM t WHERE code = 80 FOR UPDATE SKIP LOCKED")
-                        .listKeys())
-                .containsExactly("8");
-        assertThat(cluster.awaitResult(change).errorNumber()).isZero();
-    }
+        var nowaitRead = reader.submitStatement("SELECT id FROM d.t WHERE id = 8 FOR SHARE NOWAIT");
 
-    @Test
-    @ExpectedFailure(issue = "new_key_ignores_row_locks", message = "the error of the waiter")
-    void insertExcludesInAddedUniqueKey() {
-        cluster.executeStatement(holder, "INSERT INTO t VALUES (9, 90, 0, 3)");
-        alterTable("ADD UNIQUE (price)");
-
-        assertWaiterError("INSERT INTO t VALUES (10, 100, 0, 3)", 1205);
-    }
-
-    @Test
-    void lockExcludesTransactionWithSnapshotBeforeCopy() {
-        cluster.executeStatement(waiter, "SELECT paid FROM t WHERE id = 8 FOR UPDATE");
-        alterTable(COPY_ACTION);
-        cluster.executeStatement(holder, LOCKING_READ);
-
-        assertWaiterError(LOCKING_READ, 1205);
-    }
-
-    @Test
-    void lockTablesWaitsForRowLockAfterCopy() {
-        cluster.executeStatement(holder, "UPDATE t SET paid = 1 WHERE id = 7");
-        alterTable(COPY_ACTION);
-        cluster.executeStatement(waiter, "SET lock_wait_timeout = 1");
-
-        assertWaiterError("LOCK TABLES t WRITE", 1205);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "locks_before_copy_are_ignored", message = "the error of the waiter.*but was: 0")
-    void lockExcludesAfterSeventeenCopies() {
-        cluster.executeStatement(holder, LOCKING_READ);
-        for (int scale = 1; scale <= 17; scale++) {
-            alterTable("MODIFY price DECIMAL(30, %d)".formatted(scale));
-        }
-
-        assertWaiterError(LOCKING_READ, 1205);
-    }
-
-    @Test
-    void dropWaitsForRowLockAfterCopy() {
-        cluster.executeStatement(holder, LOCKING_READ);
-        alterTable(COPY_ACTION);
-
-        CompletableFuture<Response> response = startDefinition("DROP TABLE d.t");
-        assertWaiterError("SELECT paid FROM t WHERE id = '7' FOR UPDATE", 1205);
-        assertThat(response).isNotDone();
-
+        assertThat(queryValues(waiter, "SELECT id FROM t ORDER BY id FOR SHARE SKIP LOCKED"))
+                .containsExactly("7", "8");
+        assertThat(cluster.awaitResult(nowaitRead).listKeys()).containsExactly("8");
         cluster.executeStatement(waiter, "ROLLBACK");
-        cluster.executeScript(holder, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
+        finishChange(change, "COMMIT");
+    }
 
-        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
+    @Test
+    void skipLockedThatWaitsForThePublicationLocksInTheCopy() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
+        var read = waiter.submitStatement("SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED");
+        waitForLockWaiters(2);
+
+        finishChange(change, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("7", "8");
+        assertThat(queryValues(holder, "SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+                .isEmpty();
+    }
+
+    @Test
+    void holderLocksARowForWhichAnotherWaitsBehindTheChange() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
+        var write = waiter.submitStatement("UPDATE t SET paid = 1 WHERE id = 8");
+        waitForLockWaiters(2);
+
+        assertThat(queryValues(holder, "SELECT id FROM t WHERE id = 8 FOR UPDATE SKIP LOCKED"))
+                .containsExactly("8");
+
+        finishChange(change, "COMMIT");
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+    }
+
+    @Test
+    void waiterReadsCommitOfHolder() {
+        cluster.executeStatement(waiter, "SET innodb_lock_wait_timeout = 3600");
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
+        CompletableFuture<Response> read = waiter.submitStatement(LOCKING_READ);
+        waitForLockWaiters(2);
+
+        finishChange(change, "UPDATE t SET paid = 8 WHERE id = 7; COMMIT");
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("8");
     }
 
     @Test
     void writeQueuedAcrossCopyDoesNotDeadlock() {
-        SimulatedConnection writer = cluster.openConnection(2);
         cluster.executeStatement(holder, LOCKING_READ);
-        cluster.executeScript(writer, "INSERT INTO d.t (id) VALUES (9); SET innodb_lock_wait_timeout = 3600; BEGIN");
-        CompletableFuture<Response> write = writer.submitStatement("UPDATE d.t SET paid = 1 WHERE id IN (7, 8, 9)");
-        cluster.runUntil(write::isDone, Duration.ofSeconds(1));
-        alterTable(COPY_ACTION);
-        cluster.executeStatement(waiter, "UPDATE t SET paid = 2 WHERE id = 8");
-        cluster.executeStatement(holder, "ROLLBACK");
-        cluster.runUntil(write::isDone, Duration.ofSeconds(1));
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
+        var write = waiter.submitStatement("UPDATE t SET paid = 1 WHERE id IN (7, 8)");
+        waitForLockWaiters(2);
 
-        assertWaiterError("SELECT paid FROM t WHERE id = 9 FOR UPDATE", 0);
+        finishChange(change, "ROLLBACK");
+
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+        assertThat(queryValues(holder, "SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+                .isEmpty();
+    }
+
+    /** The waiter is queued behind the change, which waits for the holder, which then waits for the waiter. */
+    @Test
+    void cycleThroughTheChangeFailsNoTransaction() {
+        cluster.executeScript(waiter, "CREATE TABLE other (id INT PRIMARY KEY); BEGIN; INSERT INTO other VALUES (1)");
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
+        var write = waiter.submitStatement("UPDATE t SET paid = 1 WHERE id = 8");
+        waitForLockWaiters(2);
+
+        var read = holder.submitStatement("SELECT id FROM other WHERE id = 1 FOR UPDATE");
+
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+        cluster.executeStatement(waiter, "COMMIT");
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("1");
+        finishChange(change, "COMMIT");
     }
 
     @ParameterizedTest
     @CsvSource({"'', 1205", "NOWAIT, 3572", "SKIP LOCKED, 0"})
     void lockExcludesReaderWithSnapshotBeforeCopy(String waitOption, int expectedError) {
         cluster.executeStatement(waiter, "SELECT paid FROM t WHERE id = 8");
-        alterTable(COPY_ACTION);
+        cluster.executeStatement(changer, "ALTER TABLE t " + COPY_ACTION);
         cluster.executeStatement(holder, LOCKING_READ);
 
         assertWaiterError("SELECT id INTO @id FROM t WHERE id = 7 FOR UPDATE " + waitOption, expectedError);
-        assertThat(cluster.executeStatement(waiter, "SELECT @id IS NULL").listKeys())
-                .containsExactly("1");
+        assertThat(queryValues(waiter, "SELECT @id IS NULL")).containsExactly("1");
     }
 
-    /** Returns once {@code ddl} has ended or waits for a lock. */
-    private CompletableFuture<Response> startDefinition(String ddl) {
-        SimulatedConnection observer = cluster.openConnection(2);
-        CompletableFuture<Response> response = cluster.openConnection(2).submitStatement(ddl);
-        cluster.waitUntil(() -> response.isDone()
-                || !cluster.executeStatement(observer, "SELECT 1 FROM performance_schema.data_lock_waits")
-                        .listKeys()
-                        .isEmpty());
-        return response;
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                COPY_ACTION,
+                "DROP INDEX code",
+                COPY_ACTION + ", LOCK = SHARED",
+                COPY_ACTION + ", LOCK = EXCLUSIVE"
+            })
+    void changeTimesOutAndLeavesTheTableUnchanged(String action) {
+        Response definition = cluster.executeStatement(changer, "SHOW CREATE TABLE t");
+        cluster.executeStatement(holder, LOCKING_READ);
+        cluster.executeStatement(changer, "SET lock_wait_timeout = 1");
+
+        assertThat(cluster.awaitResult(startChange(action)).errorNumber()).isEqualTo(1205);
+
+        assertThat(listPendingChanges()).isEmpty();
+        assertThat(cluster.executeStatement(changer, "SHOW CREATE TABLE t").rows())
+                .isEqualTo(definition.rows());
+        cluster.executeScript(holder, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
     }
 
-    private void alterTable(String action) {
-        cluster.executeStatement(cluster.openConnection(2), "ALTER TABLE d.t " + action);
+    @Test
+    void killCancelsAWaitingChange() {
+        String connectionId = queryValues(changer, "SELECT CONNECTION_ID()").getFirst();
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startChange(COPY_ACTION);
+
+        cluster.executeStatement(holder, "KILL QUERY " + connectionId);
+
+        assertThat(cluster.awaitResult(change).errorNumber()).isEqualTo(1317);
+        assertThat(listPendingChanges()).isEmpty();
+    }
+
+    @Test
+    void changeUnderLockTablesFollowsTheHolderOfAnIndexGap() {
+        cluster.executeStatement(holder, "SELECT 1 FROM t WHERE code = 90 FOR UPDATE");
+        CompletableFuture<Response> locking = changer.submitStatement("LOCK TABLES t WRITE");
+        waitForLockWaiters(1);
+        cluster.executeStatement(waiter, "SET innodb_lock_wait_timeout = 3600");
+        var read = waiter.submitStatement("SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED");
+        waitForLockWaiters(2);
+        finishChange(locking, "COMMIT");
+
+        cluster.executeScript(changer, "ALTER TABLE t " + COPY_ACTION + ", DROP INDEX code; UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(read).listKeys()).containsExactly("7", "8");
+    }
+
+    /** Returns during the first attempt to lock the table. */
+    private CompletableFuture<Response> startChange(String action) {
+        CompletableFuture<Response> change = changer.submitStatement("ALTER TABLE t " + action);
+        checkState(cluster.waitUntil(() -> change.isDone() || countLockWaiters() > 0));
+        return change;
+    }
+
+    private void finishChange(CompletableFuture<Response> change, String holderScript) {
+        assertThat(change).as("the change before the end of the holder").isNotDone();
+        cluster.executeScript(holder, holderScript);
+        assertThat(cluster.awaitResult(change).errorNumber()).isZero();
+    }
+
+    private void waitForLockWaiters(int waiterCount) {
+        checkState(cluster.waitUntil(() -> countLockWaiters() >= waiterCount));
+    }
+
+    private int countLockWaiters() {
+        return cluster.getTransactionManager(1).listLockWaits(Integer.MAX_VALUE).size();
+    }
+
+    private List<String> listPendingChanges() {
+        return queryValues(
+                cluster.openConnection(0), "SELECT table_name FROM performance_schema.blipdb_schema_changes");
+    }
+
+    private List<String> queryValues(SimulatedConnection connection, String sql) {
+        return cluster.executeStatement(connection, sql).listKeys();
     }
 
     private void assertWaiterError(String sql, int expectedError) {

@@ -27,6 +27,7 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,9 @@ public final class CatalogEditor {
     /** Longer ids, as after TRUNCATE, a longer name or another password do not count as growth of a record. */
     private static final int ID_GROWTH_BYTES = 256;
 
+    /** With the commit that follows, an attempt to lock a table delays its writers for at most 1 s. */
+    public static final Duration TABLE_LOCK_TIMEOUT = Duration.ofMillis(800);
+
     private final Transaction transaction;
     private final Catalog catalog;
 
@@ -51,6 +55,7 @@ public final class CatalogEditor {
     private final Map<QualifiedName, View> views = new HashMap<>();
     private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
     private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
+    private final Set<Integer> lockedKeyspaceIds = new HashSet<>();
     private int nextId;
     private long addedBytes;
     private @Nullable LoggedStatement loggedStatement;
@@ -162,6 +167,23 @@ public final class CatalogEditor {
     public void fenceWriters(Table table) {
         byte[] descriptor = transaction.get(table.getDescriptorKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
         transaction.put(table.getDescriptorKey(), requireNonNull(descriptor), ColumnMask.ALL);
+    }
+
+    /**
+     * Makes this edit commit only while no other transaction holds a lock in {@code table}. New lock requests wait for it.
+     * If the holders do not end soon, the edit fails with {@link LockedRowsException}.
+     */
+    public void lockTable(Table table) {
+        transaction.setLockWaitTimeout(TABLE_LOCK_TIMEOUT);
+        for (int keyspaceId : table.listKeyspaceIds()) {
+            if (lockedKeyspaceIds.add(keyspaceId)) {
+                transaction.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE);
+            }
+        }
+    }
+
+    Set<Integer> getLockedKeyspaceIds() {
+        return lockedKeyspaceIds;
     }
 
     /** Stores the cluster's value of a system variable, or removes it if {@code text} is null. */

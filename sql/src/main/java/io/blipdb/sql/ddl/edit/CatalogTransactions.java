@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl.edit;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSet;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.IsolationLevel;
@@ -11,6 +12,8 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCache;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -32,6 +35,11 @@ public record CatalogTransactions(
 
     private static final Duration LATER_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final ImmutableSet<TransactionException.Reason> LOCK_FAILURES = ImmutableSet.of(
+            TransactionException.Reason.LOCK_WAIT_TIMEOUT,
+            TransactionException.Reason.DEADLOCK,
+            TransactionException.Reason.LOCK_LOST);
+
     public CatalogTransactions(TransactionManager manager, CatalogCache cache) {
         this(manager, cache, () -> {}, FIRST_ATTEMPT_TIMEOUT);
     }
@@ -52,9 +60,10 @@ public record CatalogTransactions(
      * Executes {@code body} on the current catalog and commits its changes. It is repeated after a conflict.
      *
      * @throws PendingChangeException if it affects a table that has a pending change
+     * @throws LockedRowsException if it does not get its table locks
      */
     public <T> T executeEdit(Function<CatalogEditor, T> body) {
-        return executeTransaction(transaction -> applyEdit(createEditor(transaction), body));
+        return executeTransaction(editor -> applyEdit(editor, body));
     }
 
     /**
@@ -62,8 +71,8 @@ public record CatalogTransactions(
      * preparation} makes for its result.
      */
     public <T> T prepareEdit(Function<CatalogEditor, T> body, BiConsumer<CatalogEditor, T> preparation) {
-        return executeTransaction(transaction -> {
-            CatalogEditor editor = createEditor(transaction);
+        return executeTransaction(editor -> {
+            Transaction transaction = editor.getTransaction();
             Savepoint savepoint = transaction.createSavepoint();
             T result = applyEdit(editor, body);
             boolean changesCatalog = transaction.hasWrites();
@@ -99,21 +108,46 @@ public record CatalogTransactions(
         });
     }
 
-    private <T> T executeTransaction(Function<Transaction, T> body) {
+    private <T> T executeTransaction(Function<CatalogEditor, T> body) {
         Duration remainingTime = lockWaitTimeout;
+        Set<Integer> lockedKeyspaceIds = new HashSet<>();
         for (Duration limit = FIRST_ATTEMPT_TIMEOUT; ; limit = LATER_ATTEMPT_TIMEOUT) {
             Duration timeout = Comparators.min(remainingTime, limit);
             try {
                 return BlockingTransactions.executeStatements(manager, IsolationLevel.SERIALIZABLE, transaction -> {
                     transaction.setLockWaitTimeout(timeout);
-                    return executeStatement(transaction, body);
+                    return executeEditStatement(transaction, body, lockedKeyspaceIds);
                 });
             } catch (TransactionException failure) {
+                throwIfTableLockFailed(failure, lockedKeyspaceIds);
                 remainingTime = remainingTime.minus(timeout);
                 if (failure.getReason() != TransactionException.Reason.LOCK_WAIT_TIMEOUT || remainingTime.isZero()) {
                     throw failure;
                 }
             }
+        }
+    }
+
+    /** Adds the keyspaces that {@code body} locks to {@code lockedKeyspaceIds}. */
+    private <T> T executeEditStatement(
+            Transaction transaction, Function<CatalogEditor, T> body, Set<Integer> lockedKeyspaceIds) {
+        try {
+            return executeStatement(transaction, _ -> {
+                CatalogEditor editor = createEditor(transaction);
+                T result = body.apply(editor);
+                lockedKeyspaceIds.addAll(editor.getLockedKeyspaceIds());
+                return result;
+            });
+        } catch (TransactionException failure) {
+            // The caller would repeat it at once after a deadlock, and so delay the table's writers again.
+            throwIfTableLockFailed(failure, lockedKeyspaceIds);
+            throw failure;
+        }
+    }
+
+    private static void throwIfTableLockFailed(TransactionException failure, Set<Integer> lockedKeyspaceIds) {
+        if (!lockedKeyspaceIds.isEmpty() && LOCK_FAILURES.contains(failure.getReason())) {
+            throw new LockedRowsException(lockedKeyspaceIds);
         }
     }
 

@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl.edit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
@@ -135,7 +134,7 @@ final class TableChanges {
         Table newTable = editor.findTable(name);
         return oldTable == null
                 || newTable == null
-                || !getKeyspaceIds(newTable).containsAll(Lists.transform(oldTable.getIndexes(), Index::keyspaceId))
+                || !getKeyspaceIds(newTable).containsAll(oldTable.listKeyspaceIds())
                 || !oldTable.getForeignKeys().equals(newTable.getForeignKeys())
                 || !getForeignKeys(oldTable).equals(getForeignKeys(newTable));
     }

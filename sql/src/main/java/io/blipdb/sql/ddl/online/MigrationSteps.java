@@ -90,6 +90,7 @@ record MigrationSteps(Table table, Catalog catalog) {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

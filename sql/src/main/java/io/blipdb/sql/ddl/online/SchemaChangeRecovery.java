@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
+import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
@@ -12,13 +13,16 @@ import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.edit.FormerKeyspaceLocks;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +44,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
+    private final FormerKeyspaceLocks formerKeyspaceLocks;
     private final Duration stallTimeout;
     private final TableMigration migration;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
@@ -53,6 +58,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     public SchemaChangeRecovery(CatalogTransactions transactions, LoadProbe loadProbe, Duration stallTimeout) {
         this.transactions = transactions;
         this.loadProbe = loadProbe;
+        this.formerKeyspaceLocks = new FormerKeyspaceLocks(transactions.manager());
         this.stallTimeout = stallTimeout;
         this.migration = new TableMigration(transactions, Clock.systemUTC());
         executor.scheduleWithFixedDelay(
@@ -63,6 +69,8 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         try {
             boolean isReady = transactions.manager().getStatus().isReady();
             if (isReady && initialGroupIds == null) {
+                // An edit of a table drops the record of its former keyspaces.
+                Optional.ofNullable(formerKeyspaceLocks.moveLocks()).ifPresent(BlockingTransactions::awaitCompletion);
                 // A local read could precede the end of the restored log.
                 initialGroupIds = transactions
                         .manager()
@@ -125,7 +133,9 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     }
 
     private void executeChange(int groupId, long initialBatchCount) {
-        SchemaChangeRunner runner = new SchemaChangeRunner(transactions, groupId, loadProbe);
+        // No client would learn of a timeout.
+        var runner = new SchemaChangeRunner(
+                transactions.withLockWaitTimeout(ChronoUnit.FOREVER.getDuration()), groupId, loadProbe);
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (!executor.isShutdown() && runner.executeStep()) {
             if (stopwatch.elapsed().compareTo(stallTimeout) >= 0) {

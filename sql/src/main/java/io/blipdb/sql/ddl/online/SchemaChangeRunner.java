@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.StatementKind;
@@ -18,13 +17,18 @@ import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.edit.LockedRowsException;
+import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,7 @@ final class SchemaChangeRunner {
     private final int groupId;
     private final BatchExecutor batchExecutor;
     private final BatchPacer pacer;
+    private final PublicationWait publicationWait;
     private long committedBatchCount;
     private long pauseNanos;
 
@@ -49,6 +54,7 @@ final class SchemaChangeRunner {
         this.groupId = groupId;
         this.batchExecutor = new BatchExecutor(transactions.manager());
         this.pacer = new BatchPacer(loadProbe, Ticker.systemTicker());
+        this.publicationWait = new PublicationWait(transactions);
     }
 
     /** Returns the number of batches that this runner has committed. */
@@ -67,10 +73,16 @@ final class SchemaChangeRunner {
     /** Cancels the change if {@code interruptCheck} throws an {@link SqlException} before its publication commits. */
     boolean executeStep(Runnable interruptCheck) {
         try {
-            if (commitBatch()) {
+            if (commitBatch() || !publicationWait.pollAttempt(this::commitEmptyBatch)) {
                 return true;
             }
             publishChange(interruptCheck);
+        } catch (LockedRowsException lockedRows) {
+            publicationWait.recordFailure(lockedRows);
+            return true;
+        } catch (PendingChangeException _) {
+            publicationWait.recordFailure(null);
+            return true;
         } catch (TransactionException failure) {
             switch (failure.getReason()) {
                 case NOT_PRIMARY, OUTCOME_UNKNOWN -> throw failure;
@@ -100,11 +112,9 @@ final class SchemaChangeRunner {
      * interruptCheck} throws after a wait, {@link SchemaChangeRecovery} discards the target.
      */
     void cancelChange(SqlException error, Runnable interruptCheck) {
-        if (transactions.manager().getClusterVersion() < VersionRange.VERSION_4) {
-            discardTarget(transactions, error);
-            return;
-        }
-        transactions.manager().executeBlocking(transaction -> storeFailure(transaction, error));
+        transactions
+                .manager()
+                .executeBlocking(transaction -> updateProgress(transaction, progress -> progress.withFailure(error)));
         while (!tryDiscardTarget(error)) {
             try {
                 interruptCheck.run();
@@ -114,12 +124,23 @@ final class SchemaChangeRunner {
         }
     }
 
-    private boolean storeFailure(Transaction transaction, SqlException error) {
+    /** Shows the other nodes that the change has a runner. */
+    private void commitEmptyBatch() {
+        if (transactions
+                .manager()
+                .executeBlocking(transaction -> updateProgress(transaction, Progress::afterEmptyBatch))) {
+            committedBatchCount +=
+                    findChangingTables(transactions.cache().getLocalCatalog()).size();
+        }
+    }
+
+    /** Updates the progress of each change of the group that has not failed. */
+    private boolean updateProgress(Transaction transaction, UnaryOperator<Progress> update) {
         for (Table table : findChangingTables(transactions.cache().getCatalog(transaction))) {
             int changeId = requireNonNull(table.getPendingChange()).id();
             Progress progress = Progress.readFrom(transaction, changeId);
             if (progress != null && progress.failure() == null) {
-                progress.withFailure(error).writeTo(transaction, changeId);
+                update.apply(progress).writeTo(transaction, changeId);
             }
         }
         return transaction.hasWrites();
@@ -202,17 +223,33 @@ final class SchemaChangeRunner {
     }
 
     private void publishChange(Runnable interruptCheck) {
-        endChange(transactions.withInterruptCheck(interruptCheck), "published", (editor, table) -> {
-            SchemaChange change = requireNonNull(table.getPendingChange());
-            readProgressOrFail(editor.getTransaction(), change.id());
-            if (change.isMigration()) {
-                // Its foreign keys are valid again only once all tables of the group are replaced.
-                editor.putTable(new Table(change.target()));
-            } else {
-                SchemaChanges.publishTarget(editor, table, change);
-            }
-            editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
-        });
+        endChange(
+                transactions.withInterruptCheck(interruptCheck).withDefaultLockWaitTimeout(),
+                "published",
+                (editor, table) -> {
+                    SchemaChange change = requireNonNull(table.getPendingChange());
+                    readProgressOrFail(editor.getTransaction(), change.id());
+                    if (change.isMigration()) {
+                        SchemaChanges.lockChangedKeys(editor, table, new Table(change.target()));
+                        // Its foreign keys are valid again only once all tables of the group are replaced.
+                        editor.putTable(new Table(change.target()));
+                    } else {
+                        checkNewNameUnlocked(editor.getOriginalCatalog(), table, change);
+                        SchemaChanges.publishTarget(editor, table, change);
+                    }
+                    editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
+                });
+    }
+
+    /** Another session may have locked the name since the change started, and still holds it after dropping its table. */
+    private void checkNewNameUnlocked(Catalog catalog, Table table, SchemaChange change) {
+        if (!change.newName().equals(table.getQualifiedName())
+                && catalog.getTableLocks(change.newName()).stream()
+                        .map(TableLock::holder)
+                        .anyMatch(holder -> transactions.manager().isMemberInView(holder.memberId())
+                                && !Objects.equals(change.connectionId(), holder.connectionId()))) {
+            throw new PendingChangeException();
+        }
     }
 
     private void endChange(

@@ -24,6 +24,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.codec.KeyPart;
 import io.blipdb.sql.type.codec.KeyReader;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts schema changes, and executes them for the session that waits for the outcome. */
@@ -40,6 +41,9 @@ public final class SchemaChanges {
             publishTarget(editor, table, change);
             return false;
         }
+        if (change.tableLock() != null) {
+            editor.lockTable(table);
+        }
         editor.putTable(changingTable);
         editor.setLoggedStatement(null);
         Progress.startPhase(phase, 0).writeTo(editor.getTransaction(), change.id());
@@ -55,9 +59,7 @@ public final class SchemaChanges {
             CatalogTransactions transactions, int changeId, LoadProbe loadProbe, Runnable interruptCheck) {
         Progress remainder;
         try {
-            executeSteps(
-                    new SchemaChangeRunner(transactions.withDefaultLockWaitTimeout(), changeId, loadProbe),
-                    interruptCheck);
+            executeSteps(new SchemaChangeRunner(transactions, changeId, loadProbe), interruptCheck);
             remainder = transactions
                     .manager()
                     .<@Nullable Progress>executeBlocking(transaction ->
@@ -77,20 +79,30 @@ public final class SchemaChanges {
 
     static void publishTarget(CatalogEditor editor, Table table, SchemaChange change) {
         Table target = new Table(change.target());
+        lockChangedKeys(editor, table, target);
         if (target.getDefinition().autoIncrementId() != table.getDefinition().autoIncrementId()) {
-            initializeCounter(editor.getTransaction(), table, target, change);
+            initializeCounter(editor, table, target, change);
         }
         new TableEdits(editor).publishTable(target, change.newName());
         editor.setLoggedStatement(change.loggedStatement());
     }
 
-    /** Finding the highest value conflicts with every insertion, so it is avoided or done under the inserters' lock. */
-    private static void initializeCounter(Transaction transaction, Table source, Table target, SchemaChange change) {
+    /** A lock names a key by its keyspace and bytes, so it would not exclude through the new keys of {@code target}. */
+    static void lockChangedKeys(CatalogEditor editor, Table table, Table target) {
+        if (!Set.copyOf(table.listKeyspaceIds()).equals(Set.copyOf(target.listKeyspaceIds()))) {
+            editor.lockTable(table);
+        }
+    }
+
+    /** An open transaction may have generated a higher value than any committed row has, so lowering the counter locks the table. */
+    private static void initializeCounter(CatalogEditor editor, Table source, Table target, SchemaChange change) {
+        Transaction transaction = editor.getTransaction();
         byte[] temporaryCounter =
                 transaction.get(RowConverter.getCounterKey(change), ColumnMask.ALL, LockMode.EXCLUSIVE);
         long oldValue = AutoIncrementCounter.readNextValue(transaction, source, LockMode.PLAIN);
         long requestedValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN);
         if (temporaryCounter != null || Long.compareUnsigned(requestedValue, oldValue) < 0) {
+            editor.lockTable(source);
             advanceCounterPastRows(transaction, target);
         }
     }
@@ -104,13 +116,12 @@ public final class SchemaChanges {
                 table.getLayout().getIndexLayouts(), layout -> layout.getIndex().startsWithColumns(List.of(position)));
         KeyPart part = index.getKeyParts().getFirst();
         int keyspaceId = index.getIndex().keyspaceId();
-        // An open transaction may have generated a higher value than any committed row has.
         try (Cursor cursor = transaction.scan(
                 Keys.getKeyspaceStart(keyspaceId),
                 Keys.getKeyspaceEnd(keyspaceId),
                 !part.descending(),
                 ColumnMask.EXISTENCE,
-                LockMode.CERTIFIED_AFTER_INSERTS)) {
+                LockMode.PLAIN)) {
             if (cursor.next()
                     && new KeyReader(cursor.getKey(), Keys.KEYSPACE_ID_BYTES).readValue(part) instanceof Long maximum) {
                 long nextValue = AutoIncrementCounter.readNextValue(transaction, table, LockMode.EXCLUSIVE);

@@ -188,11 +188,6 @@ public final class NamedLockService implements AutoCloseable {
                 owner.isMovable());
     }
 
-    /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
-    void refreshSnapshot(Transaction transaction, String name) {
-        transaction.requireCurrent(encodeKey(name));
-    }
-
     TransactionManager getTransactionManager() {
         return transactionManager;
     }
@@ -389,7 +384,7 @@ public final class NamedLockService implements AutoCloseable {
         return lock.memberId() == transactionManager.getLocalMemberId();
     }
 
-    private byte[] encodeKey(String name) {
+    byte[] encodeKey(String name) {
         return Bytes.concat(keyPrefix, name.getBytes(UTF_8));
     }
 }

@@ -4,10 +4,12 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.base.Stopwatch;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.Transaction;
-import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
@@ -306,21 +308,31 @@ public final class TableLocks {
     }
 
     /**
-     * Returns the lock of another session in {@code catalog} that excludes {@code use}, or null. Throws error 1099 for an
+     * Returns the lock of another session or of a pending change in {@code catalog} that excludes {@code use}, or null. Throws error 1099 for an
      * exclusive use of a table that this session has locked only for reading.
      */
-    public @Nullable TableLock findExcludingLock(Catalog catalog, TableUse use) {
+    public @Nullable ExcludingLock findExcludingLock(Catalog catalog, TableUse use) {
         if (hasLocks()) {
             checkLockMode(use);
         }
         if (use.exclusive() && globalRow.hasLocks()) {
             throw new SqlException(ErrorCode.CANT_UPDATE_WITH_READLOCK);
         }
+        Table table = catalog.findTable(use.table());
+        SchemaChange change = table == null ? null : table.getPendingChange();
+        if (table != null
+                && change != null
+                && change.tableLock() != null
+                && (use.exclusive() || change.tableLock() == SchemaChange.LockType.EXCLUSIVE)) {
+            return new ExcludingLock(new RowKey(table.getDescriptorKey()), table);
+        }
         return Stream.concat(catalog.getTableLocks(use.table()).stream(), catalog.getTableLocks(ALL_TABLES).stream())
                 .filter(lock -> (lock.exclusive() || use.exclusive())
                         && catalogs.manager().isMemberInView(lock.holder().memberId())
                         && !lock.holder().equals(service.createRecord(rows)))
                 .findFirst()
+                .map(lock -> new ExcludingLock(
+                        new RowKey(service.encodeKey(lock.getRowName())), lock.exclusive() ? table : null))
                 .orElse(null);
     }
 
@@ -334,14 +346,6 @@ public final class TableLocks {
     public static RestartStatementException createWait() {
         return new RestartStatementException(new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, SessionLocks.choosePollIntervalMillis(), TimeUnit.MILLISECONDS));
-    }
-
-    /** Throws the exception that moves the snapshot of {@code transaction} past the release of {@code lock}. */
-    public void advanceSnapshot(Transaction transaction, TableLock lock) {
-        service.refreshSnapshot(transaction, lock.getRowName());
-        throw new TransactionException(
-                TransactionException.Reason.CONFLICT,
-                "The snapshot cannot move past the lock of table " + lock.lockName());
     }
 
     private boolean commitLocksAfterRowLocks(

@@ -46,19 +46,10 @@ class TableLockDeadlockTest {
 
     @Test
     void alterTableWithALockYieldsToADropThatHasLockedTheCatalog() {
-        TestConnection holder = database.connect();
-        // SchemaChangeRecovery would complete the change after a real-time delay.
-        database.getEngine().getCatalogService().close();
-        holder.execute("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE");
-        CompletableFuture<TestResult> alteration = locker.submit("ALTER TABLE t ADD INDEX (price), LOCK = SHARED");
-        waitForLockWaiter(alteration);
+        CompletableFuture<TestResult> alteration =
+                dropTableDuringWait(() -> locker.submit("ALTER TABLE t ADD INDEX (price), LOCK = SHARED"));
 
-        var _ = dropTableDuringWait(() -> {
-            holder.execute("ROLLBACK");
-            return alteration;
-        });
-
-        assertThat(TestConnection.getErrorNumber(alteration)).isEqualTo(1317);
+        assertThat(TestConnection.getErrorNumber(alteration)).isEqualTo(1146);
     }
 
     /** Locks the catalog, and drops the table once the statement of {@code statementSupplier} waits for a lock. */

@@ -63,6 +63,7 @@ final class PausedChange {
                     clusterId,
                     null,
                     null,
+                    null,
                     null);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")

@@ -49,9 +49,11 @@ class PendingChangeTest {
     void writeThatPrecedesTheChangeCannotCommitAfterIt(String isolationLevel) {
         client.execute("SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; INSERT INTO t VALUES (3, 3, 0)");
 
-        database.connect().execute("CREATE INDEX i ON t (a)");
+        PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
+        change.executeStep();
 
         assertThat(client.commitWithoutReplay()).isEqualTo(1213);
+        assertThat(change.finishChange()).isZero();
     }
 
     @ParameterizedTest
@@ -59,8 +61,9 @@ class PendingChangeTest {
     void lockOnARowCannotOutliveTheCopyOfItsTable(String isolationLevel) {
         client.execute("SET TRANSACTION ISOLATION LEVEL " + isolationLevel
                 + "; BEGIN; INSERT INTO parent VALUES (4); SELECT a FROM t WHERE id = 1 FOR UPDATE");
-        database.connect().execute("ALTER TABLE t MODIFY b VARCHAR(9)");
-        assertThat(client.commitWithoutReplay()).isEqualTo(1213);
+        assertThat(database.connect().getErrorNumber("SET lock_wait_timeout = 1; ALTER TABLE t MODIFY b VARCHAR(9)"))
+                .isEqualTo(1205);
+        assertThat(client.getErrorNumber("COMMIT")).isZero();
     }
 
     @ParameterizedTest

@@ -1,0 +1,84 @@
+package io.blipdb.sql.ddl.edit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.group.VersionRange;
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.catalog.CatalogKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Release 0.3.0 copied a table under its row locks, and recorded the former keyspaces of each index. A routed transaction can
+ * hold such locks across the upgrade, so each node moves them to the current keyspaces before its first statement. Thread-safe.
+ */
+public final class FormerKeyspaceLocks {
+    /** What is needed of a table's record. */
+    private record StoredTable(List<StoredIndex> indexes) {}
+
+    private record StoredIndex(int keyspaceId, @Nullable List<Integer> formerKeyspaceIds) {}
+
+    private final TransactionManager manager;
+    private @Nullable CompletableFuture<?> move;
+    private volatile boolean areMoved;
+
+    public FormerKeyspaceLocks(TransactionManager manager) {
+        this.manager = manager;
+    }
+
+    /** Starts the move if that is necessary, and returns its future. Returns null if no statement has to wait. */
+    public @Nullable CompletableFuture<?> moveLocks() {
+        return areMoved ? null : startMove();
+    }
+
+    private synchronized @Nullable CompletableFuture<?> startMove() {
+        if (manager.getClusterVersion() < VersionRange.CURRENT_VERSION) {
+            return null;
+        }
+        if (manager.getLockHolderIdsByKeyspace().isEmpty()) {
+            areMoved = true;
+            return null;
+        }
+        if (move == null || move.isCompletedExceptionally()) {
+            move = CompletableFuture.runAsync(
+                    () -> areMoved = manager.executeBlocking(this::replaceKeyspaces), Thread::startVirtualThread);
+        }
+        return move;
+    }
+
+    private boolean replaceKeyspaces(Transaction transaction) {
+        Set<Integer> lockedIds = manager.getLockHolderIdsByKeyspace().keySet();
+        Map<Integer, Integer> newIdsByOldId = readCurrentIdsByFormerId(transaction);
+        newIdsByOldId.keySet().retainAll(lockedIds);
+        if (!newIdsByOldId.isEmpty()) {
+            BlockingTransactions.awaitCompletion(transaction.replaceLockKeyspaces(newIdsByOldId));
+        }
+        return true;
+    }
+
+    private static Map<Integer, Integer> readCurrentIdsByFormerId(Transaction transaction) {
+        Map<Integer, Integer> currentIds = new HashMap<>();
+        try (Cursor cursor = transaction.scanCatalog(
+                Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID))) {
+            while (cursor.next()) {
+                if (CatalogKeys.isTableKey(cursor.getKey())) {
+                    for (StoredIndex index : CatalogCodec.decodeRecord(cursor.getValue(), StoredTable.class)
+                            .indexes()) {
+                        requireNonNullElse(index.formerKeyspaceIds(), List.<Integer>of())
+                                .forEach(formerId -> currentIds.put(formerId, index.keyspaceId()));
+                    }
+                }
+            }
+        }
+        return currentIds;
+    }
+}
