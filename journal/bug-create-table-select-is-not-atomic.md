@@ -30,4 +30,5 @@ Other DDL waits while the rows commit. Ten clients on three nodes ran such state
 150,000 rows. No reader saw an incomplete table, and the longest plain DDL statement took 1.8 s (one run, four shared cores). A failure can leave two
 small counter records. The catalog's record of a logged statement has a new optional field.
 
-What remains is the [known issue](../README.md#known-issues) `create_table_select_is_not_atomic_during_upgrade`.
+The statement stayed two transactions below cluster version 4. That path was deleted with [one version at a time](one-version-at-a-time.md), which closed
+`create_table_select_is_not_atomic_during_upgrade`; see `TableCreationLockTest.tableIsInvisibleUntilItsRowsAreSelected`.

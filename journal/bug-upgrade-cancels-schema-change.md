@@ -11,3 +11,7 @@ so a node [takes each such change that precedes its start](bug-upgrade-abandons-
 **Not fixed.** A restore or recovery could mark the pending changes instead. That was not tried.
 
 **Test.** `DefinitionKnownIssuesTest.upgradedNodeContinuesAChangeThatPrecedesItsStart`, an expected failure.
+
+**Narrowed** by [one version at a time](one-version-at-a-time.md). Rolling upgrades start from 0.3.0, whose changes record their cluster and are continued. What remains is a change of
+0.1.0 or 0.2.0 that is pending at the full stop. Its client has lost the connection by then. A marker in the restored cluster's id would be right only with some probability,
+and one in the origin's data directory does not reach the members that copy its store.

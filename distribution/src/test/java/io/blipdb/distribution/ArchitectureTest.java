@@ -153,4 +153,15 @@ class ArchitectureTest {
                     .check(CLASSES);
         }
     }
+
+    @Test
+    void releasedRulesDoNotDependOnTheCurrentLockTable() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.blipdb.replication.upgrade")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.blipdb.replication.lock..", "io.blipdb.replication.transaction..")
+                .check(CLASSES);
+    }
 }

@@ -231,7 +231,7 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Passes {@code key} and {@code value} to the {@link ChangeSink} with the commit, without storing them. A rollback
-     * to a savepoint discards them like a write. Before cluster version 4 it has no effect.
+     * to a savepoint discards them like a write.
      */
     void addAnnotation(byte[] key, byte[] value);
 
@@ -323,8 +323,7 @@ public interface Transaction extends AutoCloseable {
     void setLockOwner(long ownerId, int attempt);
 
     /**
-     * Follows {@link #setLockOwner}, and makes the lock requests fail once this stream of a router is fenced. It needs
-     * cluster version 4.
+     * Follows {@link #setLockOwner}, and makes the lock requests fail once this stream of a router is fenced.
      */
     void setLockStream(long channelId, int streamId);
 

@@ -517,21 +517,21 @@ public final class LockManager {
     public void onTick(AppliedState appliedState) {
         long nowNanos = ticker.read();
         contention.onTick(nowNanos);
-        boolean isServing = appliedState.isServing();
+        boolean isPrimary = appliedState.isPrimary();
         changeRequests(completions -> {
-            if (!isServing) {
+            if (!isPrimary) {
                 requests.failAll(completions);
             }
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
             statementWaits.completeEndedWaits(nowNanos, completions);
-            if (isServing) {
+            if (isPrimary) {
                 takeoverTimer.advanceClock(nowNanos);
                 monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
                 releaseUnmovedLocks(completions);
                 sendMaintenanceCommands(hasQueuedOwner, nowNanos);
             }
         });
-        if (isServing) {
+        if (isPrimary) {
             monitor.sendHeartbeats(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
         }
     }

@@ -75,10 +75,6 @@ public final class AppliedState implements AutoCloseable {
         return primary && hasCurrentVersion();
     }
 
-    public boolean isServing() {
-        return isPrimary();
-    }
-
     /** Returns whether the node is in the primary component, at whatever cluster version. */
     public boolean isInPrimaryComponent() {
         return primary;

@@ -26,7 +26,6 @@ import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.ReferenceLocks;
-import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.time.Duration;
@@ -774,7 +773,8 @@ public final class ReplicatedTransaction implements Transaction {
                 };
     }
 
-    private static CompletableFuture<@Nullable Void> createNotPrimaryFuture() {
-        return CompletableFuture.<@Nullable Void>failedFuture(AppliedState.createNotPrimaryException());
+    private CompletableFuture<@Nullable Void> createNotPrimaryFuture() {
+        return CompletableFuture.<@Nullable Void>failedFuture(
+                services.appliedState().createRefusal());
     }
 }

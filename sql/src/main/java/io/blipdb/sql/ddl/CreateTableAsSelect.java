@@ -2,8 +2,6 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.group.VersionRange;
-import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -15,13 +13,11 @@ import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
-import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -51,10 +47,6 @@ final class CreateTableAsSelect {
 
     void execute(DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE, Privilege.INSERT);
-        if (context.transactions().manager().getClusterVersion() < VersionRange.VERSION_4) {
-            createThenFill(name, context);
-            return;
-        }
         TableStatements.authorizeReplacement(name, statement.ifExists(), context);
         context.session().runBeforeNewTableLocks(name, () -> createAndFill(name, context));
     }
@@ -137,38 +129,5 @@ final class CreateTableAsSelect {
         LoggedStatement logged = editor.findLoggedStatement();
         editor.setLoggedStatement(logged == null ? null : logged.withRows());
         return published;
-    }
-
-    /** The binary log of a member of an earlier release would omit the rows of a commit that has a definition. */
-    private void createThenFill(QualifiedName name, DefinitionContext context) {
-
-        if (!TableStatements.createTableWithColumns(statement, selection.columns(), context)) {
-            return;
-        }
-
-        try {
-            context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement)));
-        } catch (RuntimeException failure) {
-            dropIfEmpty(name, context.disableInterruption());
-            throw failure;
-        }
-    }
-
-    /** The table is already visible, so rows that another session has committed to it must survive. */
-    private static void dropIfEmpty(QualifiedName name, DefinitionContext context) {
-        try {
-            context.executeEdit(editor -> {
-                Table table = editor.findTable(name);
-                if (table != null && !editor.hasRows(table)) {
-                    new TableEdits(editor).dropTables(List.of(name), false);
-                    context.logDrop(editor, List.of(name));
-                }
-            });
-        } catch (TransactionException failure) {
-            // Errors 1047 and 1213 would claim that the statement had no effect.
-            throw new TransactionException(
-                    TransactionException.Reason.OUTCOME_UNKNOWN,
-                    "Table " + name + " may remain: " + failure.getMessage());
-        }
     }
 }

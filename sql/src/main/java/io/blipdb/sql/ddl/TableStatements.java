@@ -33,19 +33,10 @@ final class TableStatements {
     private TableStatements() {}
 
     static void createTable(SchemaStatement.CreateTable statement, DefinitionContext context) {
-        createTableWithColumns(statement, List.of(), context);
-    }
-
-    /** Returns false if the table exists and the statement has IF NOT EXISTS. */
-    static boolean createTableWithColumns(
-            SchemaStatement.CreateTable statement, List<Column> selectedColumns, DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
-        return storeNewTable(name, statement.ifExists(), context, editor -> {
-            Table table = buildTable(statement, selectedColumns, editor, context);
+        storeNewTable(name, statement.ifExists(), context, editor -> {
+            Table table = buildTable(statement, List.of(), editor, context);
             initializeCounter(editor, table, statement.options());
-            if (statement.query() != null) {
-                logDefinition(editor, table, statement.ifExists(), context);
-            }
             return table;
         });
     }
@@ -202,7 +193,7 @@ final class TableStatements {
         editor.putView(view.withName(newName));
     }
 
-    private static boolean storeNewTable(
+    private static void storeNewTable(
             QualifiedName name,
             ExistingTableAction ifExists,
             DefinitionContext context,
@@ -213,7 +204,6 @@ final class TableStatements {
         if (!created) {
             reportExistingTable(name, ifExists, context);
         }
-        return created;
     }
 
     static void authorizeReplacement(QualifiedName name, ExistingTableAction ifExists, DefinitionContext context) {

@@ -2,14 +2,8 @@ package io.blipdb.sql.type;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.session.SqlEngine;
-import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -38,22 +32,5 @@ class CollationStatementTest {
                         client.queryRow(
                                 "SELECT state = 'OPEN', 'OPEN' IN (state, 'x'), state LIKE 'O%', CONCAT(state, 'x') = 'OPENX' FROM v"))
                 .isEqualTo("1|1|1|1");
-    }
-
-    @Test
-    void newCollationIsRefusedBeforeClusterVersion3() {
-        TransactionManager manager = database.overrideManager(Map.of("hasReachedVersion3", () -> false));
-        var options = new SqlEngineOptions(
-                "upgraded", "", 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir")));
-        try (var engine = new SqlEngine(manager, options, Map::of);
-                var client = new TestConnection(engine)) {
-            client.logIn("root", "", "test");
-            assertThat(client.getErrorNumber("CREATE DATABASE other COLLATE utf8mb4_swedish_ci"))
-                    .isEqualTo(1235);
-            client.execute("CREATE TABLE t (name VARCHAR(9) PRIMARY KEY)");
-
-            assertThat(client.getErrorNumber("ALTER TABLE t MODIFY name VARCHAR(9) COLLATE utf8mb4_swedish_ci"))
-                    .isEqualTo(1235);
-        }
     }
 }

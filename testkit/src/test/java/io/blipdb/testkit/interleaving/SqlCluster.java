@@ -68,11 +68,7 @@ final class SqlCluster implements AutoCloseable {
         for (SimulatedNode node : cluster.getNodes()) {
             var options = new SqlEngineOptions(
                     node.toString(), "", 2, Duration.ofHours(1), Path.of(System.getProperty("java.io.tmpdir")));
-            TransactionManager manager = node.getProcess().getTransactionManager();
-            engines.add(new SqlEngine(
-                    variant instanceof FirstClusterVersion first ? first.decorateManager(manager) : manager,
-                    options,
-                    Map::of));
+            engines.add(new SqlEngine(node.getProcess().getTransactionManager(), options, Map::of));
         }
     }
 

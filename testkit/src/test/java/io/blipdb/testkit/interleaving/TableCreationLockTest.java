@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** CREATE TABLE ... SELECT beside table locks. */
 @Timeout(600)
 class TableCreationLockTest {
+    private static final int UNKNOWN_TABLE = 1146;
     private static final int LOCK_WAIT_TIMEOUT = 1205;
 
     @AutoClose
@@ -112,6 +113,17 @@ class TableCreationLockTest {
     }
 
     /** Returns once the query has started, and before it locks a row. Each execution of it acquires two named locks. */
+    @Test
+    void tableIsInvisibleUntilItsRowsAreSelected() {
+        CompletableFuture<Response> creation = startPausedCreation("CREATE TABLE shop.copy");
+
+        Response read = cluster.awaitResult(observer.submitStatement("SELECT * FROM shop.copy"));
+        cluster.executeStatement(locker, "DO RELEASE_LOCK('resume')");
+
+        assertThat(read.errorNumber()).isEqualTo(UNKNOWN_TABLE);
+        assertThat(cluster.awaitResult(creation).errorNumber()).isZero();
+    }
+
     private CompletableFuture<Response> startPausedCreation(String definition) {
         cluster.executeStatement(locker, "DO GET_LOCK('resume', 0)");
         CompletableFuture<Response> creation = creator.submitStatement(definition

@@ -1,6 +1,5 @@
 package io.blipdb.testkit.interleaving;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.account.AccountName;
@@ -9,26 +8,20 @@ import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of a cluster during and after its upgrade from release 0.1.0. */
+/** Views that release 0.1.0 has stored, whose column names are not qualified. */
 @Timeout(300)
-class UpgradeKnownIssuesTest {
-    private static final int UNKNOWN_TABLE = 1146;
-
-    private final AtomicBoolean isUpgraded = new AtomicBoolean();
+class EarlierViewTest {
 
     @AutoClose
-    private final SqlCluster cluster = new SqlCluster(1, variant -> new FirstClusterVersion(variant, isUpgraded::get));
+    private final SqlCluster cluster = new SqlCluster(1);
 
     private final SimulatedConnection first = cluster.openConnection(0);
     private final SimulatedConnection second = cluster.openConnection(1);
@@ -74,27 +67,5 @@ class UpgradeKnownIssuesTest {
 
         assertThat(cluster.executeStatement(second, "SELECT * FROM shop.report").listKeys())
                 .containsExactly("O'Brien");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "create_table_select_is_not_atomic_during_upgrade", message = "the read.*but was: 0")
-    void tableIsInvisibleUntilItsRowsAreSelected() {
-        SimulatedConnection holder = cluster.openConnection(0);
-        SimulatedConnection observer = cluster.openConnection(0);
-        cluster.executeScript(holder, "BEGIN; SELECT * FROM shop.customer FOR UPDATE");
-        var creation = first.submitStatement("CREATE TABLE shop.report SELECT name FROM shop.customer FOR UPDATE");
-        checkState(cluster.waitUntil(() -> !tryStatement(observer, "SELECT 1 FROM performance_schema.data_lock_waits")
-                .rows()
-                .isEmpty()));
-
-        Response read = tryStatement(second, "SELECT * FROM shop.report");
-        cluster.executeStatement(holder, "COMMIT");
-        cluster.awaitResult(creation);
-
-        assertThat(read.errorNumber()).as("the read").isEqualTo(UNKNOWN_TABLE);
-    }
-
-    private Response tryStatement(SimulatedConnection connection, String sql) {
-        return cluster.awaitResult(connection.submitStatement(sql));
     }
 }
