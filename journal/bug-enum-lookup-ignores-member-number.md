@@ -11,3 +11,7 @@ With `utf8mb4_0900_ai_ci` or a unique index, only a `MIN` or `MAX` that it answe
 since the same condition would otherwise select other rows when an index is added. `kind = 1` selects by number on both.
 
 **Test.** `SqlKnownIssuesTest.indexLookupReadsTextAsTheNumberOfAMember`, which is expected to fail.
+
+## Closed
+
+Not a defect of BlipDB: `PlanDependentAnswerTest.indexedEnumIsComparedWithTextAsText` replaces the expected failure. It asserts that MySQL finds the row only without `IGNORE INDEX`, and BlipDB never.

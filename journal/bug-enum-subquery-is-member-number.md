@@ -15,3 +15,8 @@ A subquery without a table or condition keeps the type, as in MySQL. [Earlier st
 **Tests.** `ConversionComparisonTest.memberOfASubqueryOrFunctionIsText` and, for the open cases, `SqlKnownIssuesTest.memberOfADerivedTableKeepsItsNumber`. Of 914 generated cases, 362 became equal to MySQL and 2 still differ.
 
 **Cost.** A query or view that relied on the number gives other results, as it does on MySQL. Speed was not measured.
+
+## Closed
+
+A set operation keeps the type if all its other operands are NULL, and the readers of a derived table see `MIN` or `MAX` of a column with that column's type. Changing the type of the select item itself
+was rejected: its own `HAVING` compares the text in MySQL. Tests: `QueryComparisonTest.memberOfADerivedTableKeepsItsNumber`.

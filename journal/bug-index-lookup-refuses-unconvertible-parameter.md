@@ -13,3 +13,8 @@ Also open for other expressions that no row evaluates, as `unevaluated_parameter
 
 **Tests.** `FunctionParameterComparisonTest.indexLookupAcceptsAParameterOutsideItsCharacterSet` and `SqlKnownIssuesTest.parameterThatNoRowEvaluatesIsNotConverted`;
 for the undone fix, `FunctionParameterComparisonTest.parameterOutsideTheCharacterSetDeletesNoOtherRow`.
+
+## Closed
+
+`LookupKeyGuards` adds a constant conjunct to such a search, which is false if the key has a character that the column cannot hold. So no plan compares the key, and U+FFFD cannot match.
+An empty key range alone would have been bypassed by a plan that takes another index. MySQL looks up a question mark instead, and gives 3854 if a row has one.

@@ -19,3 +19,9 @@ and `stringIsComparedWithEachOperandOfAUnion`.
 **Cost.** As in MySQL, adding an index can change which rows match. Such a `UNION` buffers its duplicates; not measured.
 
 What remains is the [known issue](../README.md#known-issues) `json_text_comparison_differences`.
+
+## Closed
+
+A subquery or an operand of a set operation now drops an `ORDER BY` without `LIMIT` above a `UNION`, after binding it for its errors, so `IN` sees the operands.
+In the other three cases MySQL counts one or two rows, by `IGNORE INDEX` or the connection's character set, and BlipDB's count depends on neither. `PlanDependentAnswerTest` asserts both
+answers. `NO_MERGE` alone did not change MySQL's answer for the derived table.

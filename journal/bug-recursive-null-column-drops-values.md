@@ -16,3 +16,8 @@ An independent test of the fix found that a NULL placeholder after `*` or in a d
 **Tests.** `ConversionComparisonTest.valueOfARecursiveStepMustFitItsColumn` and, for that placeholder, `SqlKnownIssuesTest.indirectNullParameterOfAnAnchorIsText`.
 
 **Cost.** Such a query now fails, and needs a `CAST` in its anchor.
+
+## Closed
+
+A value that MySQL stores as an empty string is error 1235, which names the `CAST`. Instead of tracing a placeholder through wildcards, derived tables and functions, every NULL column but that of a literal is text.
+Tests: `RecursiveUnionTest` and `QueryComparisonTest.indirectNullParameterOfAnAnchorIsText`.

@@ -16,3 +16,9 @@ for `DELETE FROM t ORDER BY id`. That is not imitated: it leaves matching rows, 
 **Tests.** `sortedDeletionEndsAtACascadedRow` in `DifferentialTest` and, as an expected failure, `sortedDeletionWithoutALimitEndsAtACascadedRow`.
 
 **Cost.** As in MySQL, such a statement can delete fewer rows than its limit while others still match.
+
+## Closed
+
+The imitation is removed. For five rows of which the second references the first, MySQL 8.4 deletes one with `ORDER BY v`, with or without `LIMIT 3` and an index on `v`,
+but three with `ORDER BY id LIMIT 3` and all without `ORDER BY`. MariaDB 10.11 continued in all eight forms that were tried. A purge loop that stops when it deletes fewer rows
+than its limit ended early under the imitation. `PlanDependentAnswerTest` asserts both answers of MySQL.

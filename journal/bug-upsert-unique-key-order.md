@@ -16,3 +16,8 @@ The row therefore depends on InnoDB's dictionary cache, and no rule over the tab
 Cost: none, since nothing changed.
 
 **Test:** `DifferentialTest.upsertTriesAnAddedUniqueKeyLast`, an expected failure.
+
+## Closed
+
+Not a defect of BlipDB: `PlanDependentAnswerTest.upsertTriesUniqueKeysInTheOrderOfTheDefinition` replaces the expected failure. It asserts that MySQL updates one row before `OPTIMIZE TABLE` and
+the other after it, and that BlipDB always updates the latter.

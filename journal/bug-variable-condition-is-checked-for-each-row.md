@@ -23,3 +23,8 @@ What remains is the [known issue](../README.md#known-issues) `variable_condition
 and semijoin strategies. A comparison of 80 correlated `EXISTS` and `NOT EXISTS` queries with MySQL 8.4 had 31 differences before the rule for correlated semijoins, and 23 after it.
 Reading the variable once everywhere was rejected: MySQL reads it once in `@n + e.id < 5`, but for each row in the index lookup `o.id = @n + 1`.
 With `WHERE @n < 2`, MySQL returns two groups of an unindexed column, and three of an indexed copy of that column. No code was changed for groups, `DISTINCT` and windows.
+
+## Closed
+
+The remaining forms are error 1235, since no order of evaluation equals MySQL's in all its plans. Under `DISTINCT`, `GROUP BY` or a window, only a variable that is assigned after the filter counts,
+so `WHERE (@n := id) AND @n < 3` still works. A scalar subquery, and an uncorrelated semijoin, which runs once, stay accepted. Tests: `VariableConditionTest`.

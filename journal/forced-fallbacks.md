@@ -32,7 +32,7 @@ a cache miss would move nearly every statement to a worker before any other poin
 
 - With the fix of that loss reverted, 5 of the 50 tests fail, among them a script and a generated upsert.
 - The default seeds took each fallback at least 17 times. The test fails if one is never taken.
-- 40 other seeds of each workload at 30% of their length, and 25 schedules for each script, found no wrong answer.
+- 100 other seeds of each workload at 30% of their length, and 25 schedules for each script, found no wrong answer.
 - Two scripts had other outcomes, which the manual allows. A second execution of `VALUES (NULL), (50000), (NULL)` leaves a gap in the generated ids, and a transaction with DDL on a temporary
   table gets 1213 instead of a replay. These two scripts run without those interruptions.
 - A first forced conflict rolled the transaction back, after which `beginRetry` failed. A real conflict keeps the locks, so the decorator leaves the transaction open.

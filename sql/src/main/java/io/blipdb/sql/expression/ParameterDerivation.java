@@ -78,6 +78,18 @@ public final class ParameterDerivation {
                 .toList();
     }
 
+    /** Declares that the statement itself handles the loss of a character in {@code conversion} of the placeholder {@code index}. */
+    public void markLookupKey(int index, TextConversion conversion) {
+        if (isEnabled()) {
+            textConversionsByIndex.put(
+                    index,
+                    new TextConversion(
+                            conversion.target(),
+                            TextConversion.Operation.LOOKUP,
+                            conversion.isInNestedConcatenation()));
+        }
+    }
+
     private Usage getUsage(int index) {
         if (types[index].usage() != Usage.OPERAND) {
             return types[index].usage();

@@ -22,6 +22,8 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
     public enum Operation {
         /** A comparison or search, whose result contains none of the text. */
         COMPARISON,
+        /** A comparison that finds no row, instead of failing, if the target lacks a character of the text. */
+        LOOKUP,
         /** The result has the collation of the strongest operand. */
         CONCATENATION,
         /** The result has the collation of the first operand. */
@@ -33,13 +35,17 @@ public record TextConversion(CharacterSet target, Operation operation, boolean i
     private static final Set<String> MAPPING_NAMES =
             Set.of("upper", "ucase", "lower", "lcase", "trim", "ltrim", "rtrim");
 
+    public boolean isCompared() {
+        return operation == Operation.COMPARISON || operation == Operation.LOOKUP;
+    }
+
     /** Returns whether a binary value is read in {@link #target} instead of the character set of its placeholder. */
     public boolean isDecodedInTarget() {
         return !isInNestedConcatenation && !(operation == Operation.CONCATENATION && target.isUnicode());
     }
 
     /** Returns the conversions that {@code node} applies to the placeholders of its operands, by parameter index. */
-    static Map<Integer, TextConversion> findConversions(
+    public static Map<Integer, TextConversion> findConversions(
             ExpressionNode node, Function<ExpressionNode, SqlType> typeResolver) {
         List<ExpressionNode> operands = ExpressionNodes.getChildren(node);
         if (node instanceof ExpressionNode.Comparison

@@ -107,7 +107,10 @@ public final class QueryRewriter {
 
     /** Gives {@code item}, which has no alias in the original text, {@code alias}. */
     public void setAlias(SelectItem item, String alias) {
-        insertText(getRange(item).end(), " AS " + SqlText.quoteIdentifier(alias));
+        // The mysql client changes a raw CR LF of a dump, and only a string can escape it.
+        insertText(
+                getRange(item).end(),
+                " AS " + (alias.contains("\r") ? StoredText.quoteString(alias) : SqlText.quoteIdentifier(alias)));
     }
 
     /** Returns the select items whose labels contain the text of {@code range}. */

@@ -52,6 +52,10 @@ final class StoredText {
         String value = token.getString();
         return SqlText.hasRawBytes(value)
                 ? " 0x" + HexFormat.of().formatHex(SqlText.encode(value))
-                : "'" + value.replace("\\", "\\\\").replace("'", "''") + "'";
+                : quoteString(value);
+    }
+
+    static String quoteString(String value) {
+        return "'" + value.replace("\\", "\\\\").replace("'", "''") + "'";
     }
 }

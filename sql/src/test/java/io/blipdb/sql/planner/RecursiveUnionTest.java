@@ -2,6 +2,7 @@ package io.blipdb.sql.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,5 +25,17 @@ class RecursiveUnionTest {
                 + " SELECT GROUP_CONCAT(n ORDER BY n) FROM r";
 
         assertThat(database.connect().queryRow(query)).isEqualTo(expectedValues);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"DEFAULT, ''", "'', 'name'"})
+    void valueForTheColumnOfABareNullIsRefused(String sqlMode, String value) {
+        TestConnection connection = database.connect();
+        connection.execute("SET sql_mode = " + sqlMode);
+        String query = "WITH RECURSIVE r (n, v) AS (SELECT 1, NULL UNION ALL SELECT 2, " + value
+                + " FROM r WHERE n = 1) SELECT v FROM r";
+        assertThat(connection.getErrorNumber(query)).isEqualTo(1235);
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.differential.Outcome.Detail;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,51 +120,6 @@ class DifferentialTest extends SeededWorkloads {
     }
 
     @Test
-    @ExpectedFailure(issue = "upsert_unique_key_order", message = "(?s)1 differences.*SELECT \\* FROM t")
-    void upsertTriesAnAddedUniqueKeyLast() throws IOException {
-        compareScript(
-                "upsert_key_order",
-                "CREATE TABLE t (id INT PRIMARY KEY, a INT UNIQUE, b INT NOT NULL, v INT)",
-                "INSERT INTO t VALUES (1, 1, 1, 0), (2, 2, 2, 0)",
-                "CREATE UNIQUE INDEX b ON t (b)",
-                "INSERT INTO t VALUES (3, 1, 2, 0) ON DUPLICATE KEY UPDATE v = 9",
-                "SELECT * FROM t");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "delete_limit_counts_cascaded_rows", message = "(?s)1 differences.*DELETE FROM t")
-    void limitOfADeletionWithASubqueryDoesNotCountCascadedRows() throws IOException {
-        compareScript(
-                "deletion_limit",
-                "CREATE TABLE t (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)",
-                "INSERT INTO t VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL)",
-                "CREATE TABLE tag (id INT, FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE)",
-                "INSERT INTO tag SELECT id FROM t",
-                "DELETE FROM t WHERE id IN (SELECT id + 1 FROM tag) OR id = 1 ORDER BY id LIMIT 2");
-    }
-
-    @Test
-    void sortedDeletionEndsAtACascadedRow() throws IOException {
-        List<String> statements = new ArrayList<>(
-                List.of(
-                        "CREATE TABLE t (id INT PRIMARY KEY, p INT, v INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)"));
-        for (String selection : List.of(
-                "ORDER BY v LIMIT 3",
-                "ORDER BY v DESC LIMIT 3",
-                "ORDER BY id, v LIMIT 100",
-                "WHERE v > 0 ORDER BY id + 1 LIMIT 3",
-                "WHERE id IN (SELECT id FROM (SELECT id FROM t LIMIT 9) ids) ORDER BY v LIMIT 3",
-                "ORDER BY id LIMIT 3")) {
-            statements.addAll(List.of(
-                    "INSERT INTO t VALUES (1, NULL, 1), (2, 1, 2), (3, NULL, 3), (4, NULL, 4)",
-                    "DELETE FROM t " + selection,
-                    "SELECT id FROM t ORDER BY id",
-                    "DELETE FROM t"));
-        }
-        compareScript("limited_deletion", statements.toArray(String[]::new));
-    }
-
-    @Test
     void deletionWithAConstantSortKeyPassesACascadedRow() throws IOException {
         List<String> statements = new ArrayList<>(
                 List.of(
@@ -178,16 +132,6 @@ class DifferentialTest extends SeededWorkloads {
                     "DELETE FROM t"));
         }
         compareScript("constant_sort_key", statements.toArray(String[]::new));
-    }
-
-    @Test
-    @ExpectedFailure(issue = "sorted_delete_passes_cascaded_row", message = "(?s)1 differences.*DELETE FROM t")
-    void sortedDeletionWithoutALimitEndsAtACascadedRow() throws IOException {
-        compareScript(
-                "sorted_deletion",
-                "CREATE TABLE t (id INT PRIMARY KEY, p INT, v INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE)",
-                "INSERT INTO t VALUES (1, NULL, 1), (2, 1, 2), (3, NULL, 3), (4, NULL, 4)",
-                "DELETE FROM t ORDER BY v");
     }
 
     private void compareScript(String databaseName, String... statements) throws IOException {

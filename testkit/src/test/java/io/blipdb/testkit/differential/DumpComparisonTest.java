@@ -103,4 +103,18 @@ class DumpComparisonTest {
             }
         }
     }
+
+    @Test
+    void copiedViewKeepsALabelWithALineBreak() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            String labelQuery =
+                    "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'report'";
+            String label = session.executeScript(
+                    "CREATE TABLE seat (id INT); CREATE VIEW report AS SELECT CONCAT(%s.seat.id, '\\r\\n') FROM seat; %s"
+                            .formatted(session.connection().getCatalog(), labelQuery));
+            copyDefinitions(session, "seat", "report");
+            return String.valueOf(label.equals(session.executeStatement(labelQuery)));
+        });
+    }
 }

@@ -1,6 +1,7 @@
 package io.blipdb.testkit.differential;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -40,9 +41,21 @@ class FunctionParameterComparisonTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"name = LOWER(?)", "CONCAT('a', ?) = name", "name LIKE CONCAT(?, '%')"})
-    @ExpectedFailure(issue = "index_lookup_refuses_unconvertible_parameter", message = "BlipDB: error 3854")
     void indexLookupAcceptsAParameterOutsideItsCharacterSet(String condition) throws Exception {
         assertSameSearchResult(condition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name = LOWER(?)", "name LIKE CONCAT(?, '%')", "balance = 1 AND UPPER(?) = name"})
+    void indexLookupOfAParameterOutsideItsCharacterSetFindsNoReplacementCharacter(String condition) throws Exception {
+        assertThat(servers.executeOnNode("""
+                CREATE TABLE customer (name VARCHAR(9) CHARACTER SET utf8mb3, balance INT, KEY (name));
+                INSERT INTO customer VALUES (_utf8mb3 X'EFBFBD', 1), ('?', 1), ('a', 1);
+                SET @emoji = CONVERT(X'F09F9880' USING utf8mb4), @letter = 'a';
+                PREPARE query FROM "DELETE FROM customer WHERE %s";
+                EXECUTE query USING @emoji;
+                EXECUTE query USING @letter;
+                SELECT HEX(name) FROM customer ORDER BY 1""".formatted(condition))).isEqualTo("[3F, EFBFBD]");
     }
 
     private static void assertSameSearchResult(String condition) throws Exception {

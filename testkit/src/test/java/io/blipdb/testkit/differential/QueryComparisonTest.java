@@ -571,4 +571,71 @@ class QueryComparisonTest {
                 INSERT INTO sale VALUES (1, 1), (2, 1);
                 SELECT CAST(CASE id + 0 WHEN 1 THEN 2 ELSE price END AS CHAR) FROM sale ORDER BY id""");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 'ANN' UNION SELECT 'ann' ORDER BY 1",
+                "(SELECT 'ANN' UNION SELECT 'ann' ORDER BY 1) ORDER BY 1 DESC",
+                "SELECT 'x' UNION (SELECT 'ANN' UNION SELECT 'ann' ORDER BY 1)",
+                "SELECT 'ANN' UNION SELECT 'ann' ORDER BY missing"
+            })
+    void stringIsComparedWithEachOperandOfAnOrderedUnion(String union) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE customer (name VARCHAR(20) COLLATE utf8mb4_bin);
+                INSERT INTO customer VALUES ('Ann'), ('ann');
+                SELECT COUNT(*) FROM customer WHERE name IN (%s)""".formatted(union));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1e0 UNION ALL SELECT 2, n / 3",
+                "CAST(0 AS DECIMAL(20, 8)) UNION ALL SELECT 2, n / 3",
+                "SPACE(30) UNION ALL SELECT 2, n / 3",
+                "SPACE(7) UNION ALL SELECT 2, n / 3"
+            })
+    void recursiveStepHasTheValueOfMySql(String operands) throws Exception {
+        String query = "WITH RECURSIVE r (n, v) AS (SELECT 1, %s FROM r WHERE n = 1) SELECT v, 1 / (n - 1) FROM r";
+        servers.assertSameResult(query.formatted(operands));
+        servers.assertSameResult("SET sql_mode = ''; " + query.formatted(operands));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sale.*, ? AS note FROM sale",
+                "SELECT * FROM (SELECT 1 AS id, 0 AS price, ? AS note) d",
+                "SELECT id, price, COALESCE(?) AS note FROM sale"
+            })
+    void indirectNullParameterOfAnAnchorIsText(String anchor) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, price INT);
+                INSERT INTO sale VALUES (1, 0);
+                SET @note = NULL;
+                PREPARE query FROM "WITH RECURSIVE r AS (%s UNION ALL SELECT 2, 0, 'x' FROM r WHERE id = 1) SELECT MAX(note) FROM r";
+                EXECUTE query USING @note""".formatted(anchor));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT vat FROM sale UNION ALL SELECT NULL",
+                "SELECT NULL AS vat UNION SELECT vat FROM sale UNION SELECT NULL",
+                "SELECT vat FROM sale UNION ALL SELECT NULL UNION ALL SELECT vat FROM sale",
+                "SELECT vat FROM sale EXCEPT SELECT NULL",
+                "SELECT rates AS vat FROM sale UNION ALL SELECT NULL",
+                "SELECT MAX(vat) AS vat FROM sale",
+                "SELECT MAX(vat) AS vat FROM sale HAVING vat = 7",
+                "SELECT MIN(rates) AS vat FROM sale GROUP BY id",
+                "SELECT MAX(vat) OVER () AS vat FROM sale",
+                "SELECT MAX(vat) AS vat FROM sale UNION ALL SELECT NULL",
+                "SELECT MAX(vat) AS vat FROM sale UNION ALL SELECT MIN(vat) FROM sale"
+            })
+    void memberOfADerivedTableKeepsItsNumber(String query) throws Exception {
+        servers.assertSameResult("""
+                CREATE TABLE sale (id INT, vat ENUM('7', '19'), rates SET('7', '19'));
+                INSERT INTO sale VALUES (1, '7', '7'), (2, '19', '7,19');
+                SELECT CAST(vat + 0 AS SIGNED), vat FROM (%s) d ORDER BY vat""".formatted(query));
+    }
 }

@@ -80,19 +80,4 @@ class SessionKnownIssuesTest {
     void emptyDeleteTargetIsUnknown() throws Exception {
         servers.assertSameResult("CREATE TABLE seat (id INT); DELETE shop.`` FROM seat");
     }
-
-    @Test
-    @ExpectedFailure(issue = "dumped_label_loses_carriage_return", message = "MySQL: true, BlipDB: false")
-    void copiedViewKeepsALabelWithALineBreak() throws Exception {
-        servers.assertSameResult("mysql", "", connector -> {
-            var session = connector.openSession();
-            String labelQuery =
-                    "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'report'";
-            String label = session.executeScript(
-                    "CREATE TABLE seat (id INT); CREATE VIEW report AS SELECT CONCAT(%s.seat.id, '\\r\\n') FROM seat; %s"
-                            .formatted(session.connection().getCatalog(), labelQuery));
-            DumpComparisonTest.copyDefinitions(session, "seat", "report");
-            return String.valueOf(label.equals(session.executeStatement(labelQuery)));
-        });
-    }
 }

@@ -68,35 +68,6 @@ class SqlKnownIssuesTest {
                 SELECT result FROM report WHERE id = '1'""".formatted(viewQuery));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"COUNT(*)", "MIN(kind) IS NOT NULL"})
-    @ExpectedFailure(issue = "enum_lookup_ignores_member_number", message = "MySQL: \\[1], BlipDB: \\[0]")
-    void indexLookupReadsTextAsTheNumberOfAMember(String item) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE seat (id INT PRIMARY KEY, kind ENUM('box', 'aisle') COLLATE utf8mb4_general_ci, KEY (kind));
-                INSERT INTO seat VALUES (1, 'box'), (2, 'aisle');
-                SELECT %s FROM seat WHERE kind = '1'""".formatted(item));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"0 UNION ALL SELECT 2, 1 / 0", "NULL UNION ALL SELECT 2, ''", "1e0 UNION ALL SELECT 2, n / 3"})
-    @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: (error 1365|\\[.*), BlipDB: \\[")
-    void recursiveStepHasTheValueOfMySql(String operands) throws Exception {
-        servers.assertSameResult(
-                "WITH RECURSIVE r (n, v) AS (SELECT 1, %s FROM r WHERE n = 1) SELECT v FROM r".formatted(operands));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"SELECT vat FROM sale UNION ALL SELECT NULL", "SELECT MAX(vat) AS vat FROM sale"})
-    @ExpectedFailure(issue = "derived_member_is_text", message = "MySQL: \\[1(.0)?], BlipDB: \\[7(.0)?]")
-    void memberOfADerivedTableKeepsItsNumber(String query) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (vat ENUM('7', '19'));
-                INSERT INTO sale VALUES ('7');
-                SELECT vat + 0 FROM (%s) d WHERE vat IS NOT NULL""".formatted(query));
-    }
-
     @Test
     @ExpectedFailure(issue = "optional_filter_gives_warning", message = "MySQL: \\[0], BlipDB: \\[[1-9]")
     void operandThatNoRowEvaluatesGivesNoWarning() throws Exception {
@@ -107,49 +78,6 @@ class SqlKnownIssuesTest {
                 SHOW COUNT(*) WARNINGS""");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"SELECT sale.*, ? AS note FROM sale", "SELECT * FROM (SELECT 1 AS id, 0 AS price, ? AS note) d"})
-    @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: \\[x], BlipDB: error 1406")
-    void indirectNullParameterOfAnAnchorIsText(String anchor) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE sale (id INT, price INT);
-                INSERT INTO sale VALUES (1, 0);
-                SET @note = NULL;
-                PREPARE query FROM "WITH RECURSIVE r AS (%s UNION ALL SELECT 2, 0, 'x' FROM r WHERE id = 1) SELECT MAX(note) FROM r";
-                EXECUTE query USING @note""".formatted(anchor));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT DISTINCT id DIV 5, @n := 1 FROM event WHERE @n = 0",
-                "SELECT @n := @n + 1 FROM event WHERE @n < 2 GROUP BY id",
-                "SELECT @n := @n + 1, ROW_NUMBER() OVER () FROM event WHERE @n < 2",
-                "SELECT @n := @n + 1 FROM event WHERE EXISTS (SELECT 1 FROM event other WHERE other.id = event.id AND @n + other.id < 5)"
-            })
-    @ExpectedFailure(issue = "variable_condition_is_checked_for_each_row", message = "MySQL: (?!error).*, BlipDB: ")
-    void conditionOnAVariableSelectsTheRowsThatMySqlSelects(String statement) throws Exception {
-        servers.assertSameResult(ENTRIES + "SET @n = 0; " + statement);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT COUNT(*) FROM (SELECT details FROM customer) d WHERE details->>'$.name' = @name",
-                "SELECT COUNT(*) FROM customer c WHERE EXISTS (SELECT 1 FROM customer WHERE c.details->>'$.name' = @name)",
-                "SET NAMES utf8mb3; SELECT COUNT(*) = 2 FROM customer WHERE details->>'$.name' = @name",
-                "SELECT COUNT(*) FROM customer WHERE name IN (SELECT 'ANN' UNION SELECT 'ann' ORDER BY 1)"
-            })
-    @ExpectedFailure(issue = "json_text_comparison_differences", message = "MySQL: \\[1], BlipDB: \\[[02]]")
-    void nestedJsonTextIsComparedInTheCollationOfMySql(String statement) throws Exception {
-        servers.assertSameResult("""
-                CREATE TABLE customer (details JSON, name VARCHAR(20) COLLATE utf8mb4_bin AS (details->>'$.name'), KEY (name));
-                INSERT INTO customer (details) VALUES ('{"name": "Ann"}'), ('{"name": "ann"}');
-                SET @name = 'ann';
-                """ + statement);
-    }
-
     @Test
     @ExpectedFailure(issue = "unevaluated_parameter_is_refused", message = "MySQL: \\[0], BlipDB: error 3854")
     void parameterThatNoRowEvaluatesIsNotConverted() throws Exception {
@@ -158,5 +86,12 @@ class SqlKnownIssuesTest {
                 SET @name = 'Ж';
                 PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE INSTR(name, ?)';
                 EXECUTE query USING @name""");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: error 1365, BlipDB: \\[")
+    void recursiveStepFailsForADivisionByZero() throws Exception {
+        servers.assertSameResult(
+                "WITH RECURSIVE r (n, v) AS (SELECT 1, 0 UNION ALL SELECT 2, 1 / 0 FROM r WHERE n = 1) SELECT v FROM r");
     }
 }

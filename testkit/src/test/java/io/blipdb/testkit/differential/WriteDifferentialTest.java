@@ -1,5 +1,7 @@
 package io.blipdb.testkit.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,14 +141,14 @@ class WriteDifferentialTest {
                 "ORDER BY thread_id DESC, id DESC",
                 "WHERE score = 1 ORDER BY thread_id DESC, id DESC"
             })
-    void deletionRefillsItsLimitOnlyIfMySqlDoesNotSort(String selection) throws Exception {
-        servers.assertSameResult(VENUES + """
+    void deletionRefillsItsLimitInEveryOrder(String selection) throws Exception {
+        assertThat(servers.executeOnNode("""
                 CREATE TABLE post (thread_id INT, id INT, parent_id INT, score INT, size INT, PRIMARY KEY (thread_id, id),
                     UNIQUE KEY (id), KEY (score, size),
                     FOREIGN KEY (parent_id) REFERENCES post (id) ON DELETE CASCADE ON UPDATE CASCADE);
                 INSERT INTO post VALUES (1, 4, NULL, 1, 1), (1, 3, 4, 1, 2), (1, 2, NULL, 1, 3), (1, 1, NULL, 0, 4);
                 DELETE FROM post %s LIMIT 2;
-                SELECT id FROM post ORDER BY id""".formatted(selection));
+                SELECT id FROM post ORDER BY id""".formatted(selection))).isEqualTo("[1]");
     }
 
     @ParameterizedTest

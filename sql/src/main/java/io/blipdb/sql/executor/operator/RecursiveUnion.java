@@ -54,6 +54,8 @@ public record RecursiveUnion(
                 // MySQL stores the column of a bare NULL as BINARY(0).
                 new ColumnAssigner(assigner.columnName(), SqlType.ofVarbinary(0))
                         .assign(result, value.type(), 1, assignmentContext);
+                throw SqlException.unsupported("a value for the column '" + assigner.columnName()
+                        + "' of a recursive query whose anchor is NULL; use CAST(NULL AS type) in the anchor");
             }
             return assigner.assign(result, value.type(), 1, assignmentContext);
         }

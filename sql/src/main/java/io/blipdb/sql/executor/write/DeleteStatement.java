@@ -1,16 +1,21 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +26,7 @@ public record DeleteStatement(
         List<Target> targets,
         boolean joined,
         CascadedRowAction cascadedRowAction,
+        RowLimit limit,
         boolean ignore,
         ReturningClause returning)
         implements ExecutableStatement {
@@ -31,8 +37,11 @@ public record DeleteStatement(
         SKIP,
         /** Searches again for another row, so that the cascaded one does not count towards the LIMIT. */
         REPLACE,
-        /** Ends without an error, as MySQL does after a sort. */
-        STOP
+        /**
+         * Fails if the LIMIT excludes a matching row, because a second search could find other rows than the first. To
+         * tell that, the first search returns one row beyond the limit.
+         */
+        REFUSE
     }
 
     /** Rows beyond this size in all are read a second time, so that a deletion needs no memory for their values. */
@@ -65,24 +74,36 @@ public record DeleteStatement(
             target.writer().requireCurrentSchema(context);
         }
         long deletedCount = 0;
+        Set<ByteBuffer> ignoredKeys = new HashSet<>();
         List<Deletion> deletions = collectDeletions(statement);
+        boolean refusesCascadedRow = cascadedRowAction == CascadedRowAction.REFUSE
+                && deletions.size() > limit.evaluateEnd(rows.createFrame(), statement);
+        if (refusesCascadedRow) {
+            deletions.removeLast();
+        }
         while (!deletions.isEmpty()) {
             int cascadedCount = 0;
             for (Deletion deletion : deletions) {
                 TableWriter writer = deletion.writer();
                 StoredRow row = readCurrentRow(deletion, context);
                 if (row == null) {
-                    if (cascadedRowAction == CascadedRowAction.STOP) {
-                        break;
-                    }
                     cascadedCount++;
                 } else if (context.tryWrite(() -> writer.deleteRow(row, context))) {
                     deletedCount++;
                     returning.addRow(row.values(), rows.frameSize(), statement, sink);
+                } else {
+                    ignoredKeys.add(ByteBuffer.wrap(deletion.key()));
                 }
             }
+            if (refusesCascadedRow && cascadedCount > 0) {
+                throw SqlException.unsupported("DELETE with a LIMIT whose own cascade deletes a selected row and can"
+                        + " change which rows match; select the keys first, and delete by key");
+            }
             deletions = cascadedRowAction == CascadedRowAction.REPLACE && cascadedCount > 0
-                    ? collectDeletions(statement).stream().limit(cascadedCount).toList()
+                    ? collectDeletions(statement).stream()
+                            .filter(deletion -> !ignoredKeys.contains(ByteBuffer.wrap(deletion.key())))
+                            .limit(cascadedCount)
+                            .toList()
                     : List.of();
         }
         sink.setUpdateResult(deletedCount, deletedCount, 0, "");

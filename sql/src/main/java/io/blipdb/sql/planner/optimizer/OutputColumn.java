@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.optimizer;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.RefusedOperands;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
@@ -28,11 +29,12 @@ public final class OutputColumn {
     private static final Expression PENDING_FLAG = new Constant(1L, SqlType.BIGINT);
     private static final Expression NULL_VALUE = new Constant(null, SqlType.NULL);
 
-    private final RelationColumn column;
     private final Expression unroundedExpression;
     private final @Nullable Set<TableColumn> inputColumns;
     private final boolean readsMutableState;
+    private RelationColumn column;
     private Expression expression;
+    private @Nullable SqlType memberType;
     private Stage stage = Stage.LAST;
     private @Nullable LazyValue lazyValue;
 
@@ -82,6 +84,20 @@ public final class OutputColumn {
         }
     }
 
+    /** Declares that the item is the text of a value of the ENUM or SET {@code type}. */
+    public void setMemberType(SqlType type) {
+        memberType = type;
+    }
+
+    /** Gives the readers of the block the ENUM or SET again, as MySQL's temporary tables do. The block itself sees text. */
+    public void restoreMemberType() {
+        if (memberType != null) {
+            ResultColumn text = column.description();
+            column = new RelationColumn(
+                    new ResultColumn(text.name(), memberType, text.nullable(), text.origin()), column.slot());
+        }
+    }
+
     boolean isDeterminedBy(Set<TableColumn> columns) {
         return inputColumns != null && columns.containsAll(inputColumns);
     }
@@ -101,6 +117,10 @@ public final class OutputColumn {
     /** Records the read of a plain column, which the query of a derived table defers until the item is used. */
     void markRead() {
         getEqualColumns().forEach(TableColumn::markRead);
+    }
+
+    public boolean isConstant() {
+        return unroundedExpression instanceof Constant;
     }
 
     public boolean isComputed() {

@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,6 +55,8 @@ public final class SetRelation implements Relation {
         this.operands = operands;
         this.distinctOperandCount = distinctOperandCount;
         this.columns = new ArrayList<>();
+        Iterables.filter(operands, QueryBlock.class)
+                .forEach(block -> block.outputs().forEach(OutputColumn::restoreMemberType));
         List<RelationColumn> firstColumns = operands.getFirst().getColumns();
         operands.forEach(operand -> requireColumnCount(operand, firstColumns.size()));
         for (RelationColumn first : firstColumns) {
@@ -77,12 +80,21 @@ public final class SetRelation implements Relation {
             columns.add(new RelationColumn(
                     new ResultColumn(
                             first.description().name(),
-                            applyStrongestCollation(type, values, strongest),
+                            findMemberType(values).orElse(applyStrongestCollation(type, values, strongest)),
                             nullable,
                             null),
                     state.allocateSlot(),
                     strongest == Coercibility.NUMERIC ? Coercibility.LITERAL : strongest));
         }
+    }
+
+    /** Returns the type of the only one of {@code values} that is not NULL, if that is an ENUM or SET. */
+    private static Optional<SqlType> findMemberType(List<RowValue> values) {
+        List<SqlType> types = values.stream()
+                .map(RowValue::type)
+                .filter(type -> type.kind() != TypeKind.NULL)
+                .toList();
+        return types.size() == 1 ? Optional.of(types.getFirst()).filter(SqlType::hasMembers) : Optional.empty();
     }
 
     /** A literal yields to the collation of a column, unless the column's character set could lack its characters. */

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
@@ -30,6 +31,19 @@ final class AssignedVariables {
         AssignedVariables variables = new AssignedVariables();
         variables.visitWrite(statement);
         return variables.names;
+    }
+
+    /** Returns the variables that {@code select} assigns after it has filtered its rows, or in the ORDER BY of its {@code query}. */
+    static Set<String> findOutputNames(QueryBody.Select select, Query query) {
+        AssignedVariables variables = new AssignedVariables();
+        variables.visitOutputs(select);
+        query.orderBy().forEach(item -> variables.visitExpression(item.expression()));
+        return variables.names;
+    }
+
+    static SqlException createConditionError(String usage) {
+        return SqlException.unsupported("a condition on a user variable that its query assigns, with " + usage
+                + "; copy the variable with SET first, or use ROW_NUMBER()");
     }
 
     private void visitWrite(WriteStatement statement) {
@@ -71,17 +85,21 @@ final class AssignedVariables {
             }
             case QueryBody.ValueRows values -> values.rows().forEach(row -> row.forEach(this::visitExpression));
             case QueryBody.Select select -> {
-                for (SelectItem item : select.items()) {
-                    if (item instanceof SelectItem.SingleColumn column) {
-                        visitExpression(column.expression());
-                    }
-                }
                 select.from().forEach(this::visitTable);
                 visitExpression(select.where());
-                select.groupBy().forEach(this::visitExpression);
-                visitExpression(select.having());
+                visitOutputs(select);
             }
         }
+    }
+
+    private void visitOutputs(QueryBody.Select select) {
+        for (SelectItem item : select.items()) {
+            if (item instanceof SelectItem.SingleColumn column) {
+                visitExpression(column.expression());
+            }
+        }
+        select.groupBy().forEach(this::visitExpression);
+        visitExpression(select.having());
     }
 
     private void visitTable(TableReference table) {

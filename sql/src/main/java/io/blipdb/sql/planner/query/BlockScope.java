@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,7 @@ class BlockScope implements Scope {
     private final SubqueryBinder subqueries = new SubqueryBinder(this);
     private final ScaledFloatConstants floatConstants = new ScaledFloatConstants(this);
     private final IndexedCollations indexedCollations = new IndexedCollations(this);
+    private final Set<String> conditionVariables = new HashSet<>();
     private Namespace namespace = Namespace.EMPTY;
     private Clause clause = Clause.VALUES;
     private @Nullable View definingView;
@@ -119,6 +121,24 @@ class BlockScope implements Scope {
                 && outer != null
                 && outer.subqueries.isBindingSemiJoin()
                 && outer.assignedVariables.get().contains(name);
+    }
+
+    /** Returns the user variables that the WHERE and ON clauses read, also in their subqueries. */
+    final Set<String> getConditionVariables() {
+        return conditionVariables;
+    }
+
+    /** Tells the enclosing blocks which assign a variable of {@code condition} that it is compared with a column. */
+    final void recordVariableComparison(ExpressionNode condition) {
+        for (BlockScope scope = environment.outerScope(); scope != null; scope = scope.environment.outerScope()) {
+            Supplier<Set<String>> names = scope.assignedVariables;
+            if (ExpressionNodes.containsMatch(
+                    condition,
+                    node -> node instanceof ExpressionNode.UserVariable(String name)
+                            && names.get().contains(name))) {
+                scope.subqueries.recordVariableComparison();
+            }
+        }
     }
 
     final boolean isInView() {
@@ -332,6 +352,11 @@ class BlockScope implements Scope {
 
     /** A variable that an enclosing block assigns correlates the subquery, like a column of that block, unless it is a semijoin of that block. */
     private @Nullable Expression bindVariable(ExpressionNode.UserVariable variable) {
+        for (BlockScope scope = this; scope != null; scope = scope.environment.outerScope()) {
+            if (scope.clause.filtersInputRows()) {
+                scope.conditionVariables.add(variable.name());
+            }
+        }
         Expression special = null;
         for (BlockScope scope = environment.outerScope(); scope != null; scope = scope.environment.outerScope()) {
             if (scope.assignedVariables.get().contains(variable.name())) {

@@ -26,6 +26,10 @@ public enum Clause {
         return label;
     }
 
+    boolean filtersInputRows() {
+        return this == ON || this == WHERE;
+    }
+
     boolean followsGrouping() {
         return followsGrouping;
     }

@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.query;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -16,9 +15,8 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.Variability;
-import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
-import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.parser.tree.With;
 import io.blipdb.sql.planner.optimizer.ComputedRelation;
@@ -141,6 +139,9 @@ final class CommonTableBinder {
                 throw createError(ErrorCode.CTE_RECURSIVE_REQUIRES_SINGLE_REFERENCE);
             }
             operandRecurses = true;
+            // The assignment to a column rounds the values of a step.
+            QueryBody step = chain.operands().get(anchors.size() + steps.size());
+            state.disableRounding(step instanceof Query query ? query : new Query(null, step, List.of(), null));
             queries.markDependencies(enclosingScope, Dependencies.NONE);
             List<RelationColumn> columns = resolveColumns(uniteAnchors(0)).stream()
                     .map(column -> column.copyAsNullable(state.allocateSlot()))
@@ -159,7 +160,7 @@ final class CommonTableBinder {
             return new SetRelation(state, QueryBody.SetOperator.UNION, anchors, distinctCount);
         }
 
-        /** Returns the nullable columns of the table, in the slots of {@code anchorUnion}. An ENUM, a SET and a NULL placeholder are text. */
+        /** Returns the nullable columns of the table, in the slots of {@code anchorUnion}. An ENUM, a SET and any NULL but a literal are text. */
         private List<RelationColumn> resolveColumns(SetRelation anchorUnion) {
             SqlType textType =
                     SqlType.ofVarchar(PLACEHOLDER_LENGTH, state.getContext().getConnectionCollation());
@@ -171,7 +172,7 @@ final class CommonTableBinder {
                 }
                 String name = column.description().name();
                 columns.add(
-                        type.kind() == TypeKind.NULL && hasAnchorPlaceholder(columns.size())
+                        type.kind() == TypeKind.NULL && !isBareNull(columns.size())
                                 ? new RelationColumn(
                                         new ResultColumn(name, textType), column.slot(), Coercibility.LITERAL)
                                 : new RelationColumn(
@@ -180,12 +181,10 @@ final class CommonTableBinder {
             return columns;
         }
 
-        private boolean hasAnchorPlaceholder(int position) {
-            return chain.operands().subList(0, anchors.size()).stream()
-                    .anyMatch(anchor -> anchor instanceof QueryBody.Select select
-                            && Iterables.get(select.items(), position, null) instanceof SelectItem.SingleColumn item
-                            && item.expression() instanceof ExpressionNode.Parameter parameter
-                            && parameter.isPlaceholder());
+        private boolean isBareNull(int position) {
+            return anchors.stream()
+                    .allMatch(anchor -> anchor instanceof QueryBlock block
+                            && block.outputs().get(position).isConstant());
         }
 
         private RowSource buildUnion(SetRelation result, List<RelationColumn> columns) {

@@ -46,6 +46,7 @@ final class ConditionBinder {
             tested.table().getRelation().markColumnTested(tested.position(), conjunct);
         }
         conjuncts.add(conjunct);
+        new LookupKeyGuards(scope).createGuard(node).ifPresent(conjuncts::add);
         if (node instanceof ExpressionNode.Logical logical
                 && logical.operator() == LogicalOperator.OR
                 && Long.bitCount(conjunct.dependencies() & Dependencies.TABLES) > 1
@@ -102,6 +103,9 @@ final class ConditionBinder {
     private Conjunct bindConjunct(ExpressionNode node) {
         scope.getSubqueryBinder().recordConjunct(node);
         Conjunct.Operand condition = scope.bindOperand(node);
+        if ((condition.dependencies() & (Dependencies.TABLES | Dependencies.OUTER)) != 0) {
+            scope.recordVariableComparison(node);
+        }
         if (isConstantInitialization(node) || isSemiJoinGuard(node, condition)) {
             Expression value = new UncorrelatedValue(
                     condition.expression(), scope.getState().allocateSlot());

@@ -28,6 +28,7 @@ import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class QueryBinder {
 
     private final PlanningState state;
     private final List<BlockScope> activeScopes = new ArrayList<>();
+    private final IdentityHashMap<Relation, Relation> unsortedOperations = new IdentityHashMap<>();
     private final Set<String> assignedVariableNames = new HashSet<>();
 
     /** The indexes of the active scopes whose rows the current {@link #trackCorrelation} has read. */
@@ -124,7 +126,15 @@ public final class QueryBinder {
         enterScope(scope);
         Relation relation = new SelectBinder(scope, Explanation.SelectType.UNION).bindResultOf(body, query);
         activeScopes.removeLast();
+        if (query.limit() == null && removeOrder(body) instanceof SetRelation unsorted) {
+            unsortedOperations.put(relation, unsorted);
+        }
         return relation;
+    }
+
+    /** Returns the set operation that {@code relation} only sorts, or else {@code relation}. */
+    Relation removeOrder(Relation relation) {
+        return unsortedOperations.getOrDefault(relation, relation);
     }
 
     Environment addCommonTables(@Nullable With with, Environment environment) {
@@ -151,7 +161,8 @@ public final class QueryBinder {
                 : new UnionChain(List.of(operation.left(), operation.right()), operation.all() ? 0 : 1);
         List<Relation> operands = new ArrayList<>();
         for (QueryBody operand : chain.operands) {
-            operands.add(bindBody(operand, environment, operands.isEmpty() ? type : Explanation.SelectType.UNION));
+            operands.add(removeOrder(
+                    bindBody(operand, environment, operands.isEmpty() ? type : Explanation.SelectType.UNION)));
         }
         var result = new SetRelation(state, operation.operator(), operands, chain.distinctCount);
         BitSet jsonTextSlots = state.getJsonTextSlots();

@@ -47,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,6 +284,15 @@ public final class RowSourcePlanner {
     }
 
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {
+        return plan(where, orderBy, limit, UnaryOperator.identity());
+    }
+
+    /** {@code limitAdjustment} is applied to a {@code limit} once all expressions are bound. */
+    public PlannedRows plan(
+            @Nullable ExpressionNode where,
+            List<OrderItem> orderBy,
+            @Nullable Limit limit,
+            UnaryOperator<RowLimit> limitAdjustment) {
         if (hasViewOrder && limit != null && orderBy.isEmpty()) {
             throw SqlException.unsupported("LIMIT without ORDER BY in a write to a view that has ORDER BY");
         }
@@ -304,7 +314,8 @@ public final class RowSourcePlanner {
                 requireSelectPrivilege(table);
             }
         }
-        RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, state.getContext());
+        RowLimit rowLimit =
+                limit == null ? null : limitAdjustment.apply(QueryBinder.bindLimit(limit, state.getContext()));
         Relation rows = new QueryBlock(
                 state, block, from.getJoins(), null, List.of(), List.of(), List.of(), null, false, order, rowLimit);
         RowSource source = rows.planAccess(List.of()).buildSource();

@@ -21,6 +21,7 @@ import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -71,7 +72,24 @@ final class SelectBinder {
         scope.setClause(Clause.HAVING);
         groups.setExpressionNumber(1);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindExpression(select.having()));
-        return finishBlock(from.getJoins(), having, select.distinct(), query);
+        Relation relation = finishBlock(from.getJoins(), having, select.distinct(), query);
+        requireStableConditions(select, query);
+        if (scope.getState().isDerivedTable(select)) {
+            items.getOutputs().forEach(OutputColumn::restoreMemberType);
+        }
+        return relation;
+    }
+
+    /** The plan decides whether a block that groups or buffers its rows computes the first before it has read the last. */
+    private void requireStableConditions(QueryBody.Select select, Query query) {
+        boolean buffersRows = select.distinct()
+                || !select.groupBy().isEmpty()
+                || !scope.getWindows().getWindows().isEmpty();
+        if (buffersRows
+                && !Collections.disjoint(
+                        scope.getConditionVariables(), AssignedVariables.findOutputNames(select, query))) {
+            throw AssignedVariables.createConditionError("DISTINCT, GROUP BY or a window");
+        }
     }
 
     /** Binds the equivalent of {@code SELECT * FROM body} with the ORDER BY and LIMIT of {@code query}. */

@@ -176,6 +176,13 @@ final class SelectList {
                 ExpressionNodes.containsMatch(
                         nodes.get(outputs.size()),
                         node -> SubqueryBinder.isSubquery(node) || node instanceof ExpressionNode.UserVariable)));
+        if (scope.getState().getExtremumOutputSlots().get(slot)
+                && nodes.get(outputs.size() - 1) instanceof ExpressionNode.AggregateCall call) {
+            TableColumn argument = scope.findColumn(call.arguments().getFirst());
+            if (argument != null && argument.getDescription().type().hasMembers()) {
+                outputs.getLast().setMemberType(argument.getDescription().type());
+            }
+        }
     }
 
     private ResultColumn.@Nullable Origin describeOrigin(ExpressionNode node) {

@@ -41,6 +41,7 @@ final class SubqueryBinder {
     private final Set<Query> jsonTextQueries = Sets.newIdentityHashSet();
     private boolean isBindingSemiJoin;
     private boolean requiresMaterialization;
+    private boolean comparesAssignedVariable;
 
     SubqueryBinder(BlockScope scope) {
         this.scope = scope;
@@ -69,7 +70,7 @@ final class SubqueryBinder {
     /** Binds a node for which {@link #isSubquery} holds. */
     Expression bindSubquery(ExpressionNode node) {
         scope.createExpressionBinder().deriveParameterTypes(node);
-        return switch (node) {
+        Expression subquery = switch (node) {
             case ExpressionNode.ScalarSubquery(Query query) -> bindScalar(query);
             case ExpressionNode.Exists(Query query) -> {
                 planners.put(query, bindQuery(removeSelectList(query)));
@@ -87,6 +88,14 @@ final class SubqueryBinder {
                                 in.values().stream().map(this::bindRow).toList()));
             default -> throw new IllegalArgumentException("node is not a subquery: " + node);
         };
+        boolean isPredicate = node instanceof ExpressionNode.Exists
+                || node instanceof ExpressionNode.InSubquery
+                || node instanceof ExpressionNode.QuantifiedComparison;
+        if (comparesAssignedVariable && isPredicate && scope.getClause().filtersInputRows()) {
+            // MySQL may join the subquery's tables, and reads the variable at the point that the join order gives.
+            throw AssignedVariables.createConditionError("its comparison with a column in an IN or EXISTS subquery");
+        }
+        return subquery;
     }
 
     /** Records the subquery of the conjunct {@code node} if MySQL converts it to a semijoin. */
@@ -115,6 +124,11 @@ final class SubqueryBinder {
     /** Declares that the current semijoin reads a variable that this block assigns. If uncorrelated, it runs only once. */
     void requireMaterialization() {
         requiresMaterialization = true;
+    }
+
+    /** Declares that a condition of the current subquery reads both a column and a variable that this block assigns. */
+    void recordVariableComparison() {
+        comparesAssignedVariable = true;
     }
 
     /** Returns the planner of the already bound {@code query}. */
@@ -222,8 +236,10 @@ final class SubqueryBinder {
         int precedingBlockCount = scope.getState().getBlockCount();
         isBindingSemiJoin = semiJoins.contains(query);
         requiresMaterialization = false;
-        BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> scope.getQueryBinder()
-                .bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY));
+        comparesAssignedVariable = false;
+        QueryBinder queries = scope.getQueryBinder();
+        BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> queries.removeOrder(
+                queries.bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY)));
         isBindingSemiJoin = false;
         if (bound.value() instanceof SetRelation union && union.isUnion()) {
             unions.put(query, union);
@@ -234,6 +250,7 @@ final class SubqueryBinder {
             jsonTextQueries.add(query);
         }
         boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
+        comparesAssignedVariable &= isCorrelated;
         if (isCorrelated && bound.value().dependsOnRowOrder()) {
             scope.getState().requireFixedOrder(precedingBlockCount);
         }

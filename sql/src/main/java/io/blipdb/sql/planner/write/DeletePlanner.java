@@ -1,34 +1,31 @@
 package io.blipdb.sql.planner.write;
 
+import com.google.common.base.Suppliers;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
-import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.PlannedRows;
+import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.write.DeleteStatement;
 import io.blipdb.sql.executor.write.DeleteStatement.CascadedRowAction;
 import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.executor.write.ReturningClause;
 import io.blipdb.sql.executor.write.table.TableWriter;
-import io.blipdb.sql.parser.tree.ExpressionNode;
-import io.blipdb.sql.parser.tree.ExpressionNodes;
-import io.blipdb.sql.parser.tree.OrderItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.WriteStatement.Delete;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
+import io.blipdb.sql.planner.query.QueryBinder;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Plans DELETE from one or several tables. */
 final class DeletePlanner {
@@ -45,125 +42,64 @@ final class DeletePlanner {
                 })
                 .toList();
         ReturningClause returning = TargetTables.bindReturning(delete.returning(), sources.getFirst(), planner);
+        Supplier<CascadedRowAction> action = Suppliers.memoize(() -> chooseCascadedRowAction(
+                delete, sources.getFirst(), targets.getFirst().writer(), planner, context));
+        PlannedRows rows = planner.plan(
+                delete.where(),
+                delete.orderBy(),
+                delete.limit(),
+                limit -> action.get() == CascadedRowAction.REFUSE ? limit.addRow() : limit);
         return new DeleteStatement(
-                planner.plan(delete.where(), delete.orderBy(), delete.limit()),
+                rows,
                 targets,
                 TargetTables.isJoin(delete.tables()),
-                chooseCascadedRowAction(
-                        delete, sources.getFirst(), targets.getFirst().writer(), planner, context),
+                action.get(),
+                delete.limit() == null ? RowLimit.UNLIMITED : QueryBinder.bindLimit(delete.limit(), context),
                 delete.ignore(),
                 returning);
     }
 
-    /** Without a LIMIT every matching row is deleted, although MySQL also ends such a statement early after a sort. */
     private static CascadedRowAction chooseCascadedRowAction(
             Delete delete, SourceTable source, TableWriter writer, RowSourcePlanner planner, PlanningContext context) {
         if (delete.limit() == null || !writer.cascadesToItself()) {
             return CascadedRowAction.SKIP;
         }
-        if (source.getView() == null
-                && delete.orderBy().stream()
-                        .anyMatch(item -> requiresSort(item.expression(), delete.where(), writer.getTable()))) {
-            return CascadedRowAction.STOP;
-        }
-        return refillsLimit(delete, source, writer, planner, context)
-                ? CascadedRowAction.REPLACE
-                : CascadedRowAction.SKIP;
+        List<Table> childTables = delete.with() == null && source.getView() == null
+                ? new ChildRowSubqueries(writer, context)
+                        .streamChildTables(delete.where())
+                        .toList()
+                : List.of();
+        boolean isSearchRepeatable = !planner.assignsVariables()
+                && planner.areSubqueriesRepeatable(writer::mayChangeTable, childTables)
+                && ((StoredRelation) source.getRelation())
+                        .listReadColumnNames().stream().noneMatch(name -> mayBeUpdatedByCascade(name, writer, context));
+        return isSearchRepeatable ? CascadedRowAction.REPLACE : CascadedRowAction.REFUSE;
     }
 
-    /** Returns whether every plan of MySQL sorts by {@code key}: no index has it, and {@code where} cannot make it constant. */
-    private static boolean requiresSort(ExpressionNode key, @Nullable ExpressionNode where, Table table) {
-        Set<Integer> positions = findColumnPositions(key, table);
-        Set<Integer> indexedPositions = table.getIndexes().stream()
-                .flatMap(index -> index.getColumnPositions().stream())
-                .collect(Collectors.toSet());
-        boolean mayBeIndexed = key instanceof ExpressionNode.ColumnReference
-                ? indexedPositions.containsAll(positions)
-                : indexedPositions.stream().map(table.getColumns()::get).anyMatch(Column::isGenerated);
-        return !positions.isEmpty()
-                && !mayBeIndexed
-                && (where == null
-                        || !ExpressionNodes.containsMatch(
-                                where,
-                                node -> testsEquality(node)
-                                        && !Collections.disjoint(positions, findColumnPositions(node, table))));
-    }
-
-    private static boolean testsEquality(ExpressionNode node) {
-        return switch (node) {
-            case ExpressionNode.Comparison comparison ->
-                switch (comparison.operator()) {
-                    case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL -> true;
-                    default -> false;
-                };
-            case ExpressionNode.InList in -> in.values().size() == 1;
-            // MySQL simplifies equal limits, and a subquery of one row, to an equality.
-            case ExpressionNode.Between _, ExpressionNode.InSubquery _, ExpressionNode.QuantifiedComparison _ -> true;
-            default -> node instanceof ExpressionNode.IsNull;
-        };
-    }
-
-    /** Returns the positions of the columns that {@code node} reads outside its subqueries. */
-    private static Set<Integer> findColumnPositions(ExpressionNode node, Table table) {
-        return node instanceof ExpressionNode.ColumnReference column
-                ? Set.of(table.findColumnPosition(column.name()))
-                : ExpressionNodes.getChildren(node).stream()
-                        .flatMap(child -> findColumnPositions(child, table).stream())
-                        .collect(Collectors.toSet());
-    }
-
-    /** Returns whether a second search of {@code source} is certain to find the rows that MySQL deletes next. */
-    private static boolean refillsLimit(
-            Delete delete, SourceTable source, TableWriter writer, RowSourcePlanner planner, PlanningContext context) {
+    private static boolean mayBeUpdatedByCascade(String columnName, TableWriter writer, PlanningContext context) {
         Table table = writer.getTable();
-        List<Integer> readPositions = ((StoredRelation) source.getRelation())
-                .listReadColumnNames().stream().map(table::findColumnPosition).toList();
-        return planner.areSubqueriesRepeatable(
-                        writer::mayChangeTable,
-                        delete.with() == null && source.getView() == null
-                                ? new ChildRowSubqueries(writer, context)
-                                        .streamChildTables(delete.where())
-                                        .toList()
-                                : List.of())
-                && readPositions.stream().noneMatch(position -> mayBeUpdatedByCascade(table, position))
-                && (delete.orderBy().isEmpty()
-                        || (source.getView() == null && isOrderedWithoutSort(delete, table, readPositions)));
-    }
-
-    private static boolean mayBeUpdatedByCascade(Table table, int position) {
-        Column column = table.getColumns().get(position);
+        boolean isGenerated = findColumn(table, columnName).isGenerated();
         return table.getForeignKeys().stream()
-                .filter(key -> key.onDelete() == ForeignKey.Action.SET_NULL
-                        || key.onUpdate() == ForeignKey.Action.SET_NULL
-                        || key.onUpdate() == ForeignKey.Action.CASCADE)
-                .anyMatch(key -> column.isGenerated() || key.columnNames().contains(column.name()));
+                .filter(key -> isGenerated || key.columnNames().contains(columnName))
+                .anyMatch(key -> maySetNull(key, writer, context));
     }
 
-    /**
-     * MySQL needs no sort for the order of the primary key or its
-     * reverse, unless the condition lets it choose another index.
-     */
-    private static boolean isOrderedWithoutSort(Delete delete, Table table, List<Integer> readPositions) {
-        List<OrderItem> order = delete.orderBy();
-        Index primary = table.getPrimaryIndex();
-        List<Integer> orderPositions = order.stream()
-                .map(item -> item.expression() instanceof ExpressionNode.ColumnReference column
-                        ? table.findColumnPosition(column.name())
-                        : -1)
-                .toList();
-        return primary.startsWithColumns(orderPositions)
-                && IntStream.range(0, order.size())
-                                .mapToObj(index -> order.get(index).descending()
-                                        == primary.parts().get(index).descending())
-                                .distinct()
-                                .count()
-                        == 1
-                && (delete.where() == null
-                        || table.getIndexes().stream()
-                                .filter(index -> !index.isPrimary())
-                                .map(index -> index.parts().getFirst().columnPosition())
-                                .noneMatch(position -> readPositions.contains(position)
-                                        || table.getColumns().get(position).isGenerated()));
+    /** The only update that a deletion causes is SET NULL, which an ON UPDATE action can pass on from a nullable column. */
+    private static boolean maySetNull(ForeignKey key, TableWriter writer, PlanningContext context) {
+        Table parent = context.getCatalog().findTable(key.parentName());
+        if (parent == null || !writer.mayChangeTable(parent)) {
+            return false;
+        }
+        boolean followsUpdates =
+                key.onUpdate() == ForeignKey.Action.SET_NULL || key.onUpdate() == ForeignKey.Action.CASCADE;
+        return key.onDelete() == ForeignKey.Action.SET_NULL
+                || (followsUpdates
+                        && key.parentColumnNames().stream()
+                                .anyMatch(name -> findColumn(parent, name).nullable()));
+    }
+
+    private static Column findColumn(Table table, String name) {
+        return table.getColumns().get(table.findColumnPosition(name));
     }
 
     private static List<SourceTable> resolveTargets(Delete delete, List<SourceTable> tables, PlanningContext context) {

@@ -83,8 +83,8 @@ final class ParameterConversions {
             checkTextConversion(text, characterSet, conversion);
             return text;
         }
-        boolean isCompared = derived.usage() != DerivedType.Usage.OPERAND
-                || (conversion != null && conversion.operation() == TextConversion.Operation.COMPARISON);
+        boolean isCompared =
+                derived.usage() != DerivedType.Usage.OPERAND || (conversion != null && conversion.isCompared());
         return isCompared ? bytes : new DeferredValue(SqlType.MALFORMED_TEXT, _ -> bytes);
     }
 
@@ -101,7 +101,9 @@ final class ParameterConversions {
     }
 
     private static void checkTextConversion(String text, CharacterSet source, @Nullable TextConversion conversion) {
-        if (conversion == null || !losesCharacter(text, source, conversion.target())) {
+        if (conversion == null
+                || conversion.operation() == TextConversion.Operation.LOOKUP
+                || !losesCharacter(text, source, conversion.target())) {
             return;
         }
         CharacterSet target = conversion.target();

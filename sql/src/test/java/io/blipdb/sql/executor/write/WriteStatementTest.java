@@ -50,42 +50,6 @@ class WriteStatementTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            TRUE                                                                | 2 | 4
-            id IN (SELECT id FROM (SELECT id FROM node ORDER BY id LIMIT 2) few) | 1 | 3,4
-            """)
-    void limitOfADeletionDoesNotCountCascadedRows(String condition, long expectedCount, String expectedIds) {
-        connection.execute(
-                "CREATE TABLE node (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES node (id) ON DELETE CASCADE)");
-        connection.execute("INSERT INTO node VALUES (1, NULL), (2, 1), (3, NULL), (4, NULL)");
-
-        UpdateResult deletion = connection
-                .execute("DELETE FROM node WHERE " + condition + " ORDER BY id LIMIT 2")
-                .update();
-
-        assertThat(deletion.affectedRowCount()).isEqualTo(expectedCount);
-        assertThat(connection.queryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM node"))
-                .isEqualTo(expectedIds);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            CASCADE  | ORDER BY score LIMIT 2
-            SET NULL | WHERE quoted IS NULL ORDER BY id LIMIT 100
-            """)
-    void deletionKeepsARowThatItHasNotSelected(String action, String selection) {
-        connection.execute("CREATE TABLE post (id INT PRIMARY KEY, p INT, quoted INT, score INT,"
-                + " FOREIGN KEY (p) REFERENCES post (id) ON DELETE CASCADE,"
-                + " FOREIGN KEY (quoted) REFERENCES post (id) ON DELETE " + action + ")");
-        connection.execute("INSERT INTO post VALUES (1, NULL, NULL, 1), (2, 1, NULL, 2), (3, NULL, %s, 3)"
-                .formatted(action.equals("CASCADE") ? "NULL" : "1"));
-
-        connection.execute("DELETE FROM post " + selection);
-
-        assertThat(connection.query("SELECT id FROM post")).containsExactly("3");
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"DEFAULT 'x'", "COLLATE utf8mb4_nopad_bin"})
     void existingTableIgnoresAnAttributeThatOnlyMariaDbAccepts(String attribute) {
         connection.execute("CREATE TABLE IF NOT EXISTS t (note TEXT " + attribute + ")");
