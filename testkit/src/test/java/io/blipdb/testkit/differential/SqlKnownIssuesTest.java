@@ -34,27 +34,6 @@ class SqlKnownIssuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "CREATE TABLE sale (sold_at DATETIME, KEY (sold_at)); INSERT INTO sale VALUES ('2027-01-02 03:04:03'); SELECT COUNT(*) FROM sale WHERE sold_at = '2027-01-02 03:04:02.6'",
-                "SET @time = '03:04:05'; PREPARE query FROM 'SELECT HOUR(?)'; EXECUTE query USING @time",
-                "SELECT HOUR('2026-01-02T03:04:05 PM')",
-                "CREATE TABLE seat (note TEXT); INSERT INTO seat VALUES ('a'); SELECT HEX(LAG(note, 1, CHAR(254)) OVER ()) FROM seat",
-                "SELECT _rowid FROM event WHERE id = 1",
-                "CREATE TABLE seat (a INT, b INT AS (a)); ALTER TABLE seat MODIFY b INT AS (a) STORED",
-                "SELECT (SELECT id FROM event WHERE id = COUNT(*) - 1) FROM event outer_event",
-                "SET @n = 0; SELECT @n := @n + 1, (SELECT n FROM (SELECT @n AS n) derived) FROM event",
-                "UPDATE IGNORE entry SET event_id = (SELECT id FROM event) WHERE id = 1",
-                "CREATE TABLE seat (code VARCHAR(5)); INSERT INTO seat VALUES ('abc'); SET sql_mode = ''; ALTER TABLE seat MODIFY code VARCHAR(2)",
-                "CREATE TABLE seat (kind ENUM('', 'box')); INSERT IGNORE INTO seat VALUES ('x')",
-                "CREATE TABLE seat (id INT PRIMARY KEY, a INT, b INT); INSERT INTO seat VALUES (1, 1, 1); UPDATE event JOIN seat USING (id) SET a = 5, b = a; SELECT b FROM seat"
-            })
-    @ExpectedFailure(issue = "listed_differences_from_mysql", message = "MySQL: .*, BlipDB: ")
-    void statementsOfTheCompatibilityPageHaveTheResultOfMySql(String script) throws Exception {
-        servers.assertSameResult(ENTRIES + script);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
                 "SELECT id, SUM(remaining - 1) AS result FROM stock GROUP BY id",
                 "SELECT id, remaining - 1 AS result FROM stock UNION SELECT '3', 0",
                 "SELECT DISTINCT id, remaining - 1 AS result FROM stock"
