@@ -31,6 +31,15 @@ A first design certified the whole range at the commit instead of promising the 
 An `UPDATE` of 20,000 rows waited 9 to 25 s beside back-to-back copies. Waiting for row locks does not help it: it finds its definitions outdated before it has requested any.
 It now locks the descriptors before it executes again. That also covers instant changes. It gives that lock up when it has to wait for `LOCK TABLES`, whose holder may need it.
 
+The script then still got one 1213 in 25 s. A batch of one row held its key in the copy while it waited for the row's mapping, and the writer that had the mapping went on to need that key.
+A batch now waits only for the first lock that is taken, and takes the others without queueing.
+
+## A copy behind the buyers
+
+With 15 buyers who took 30,000 seats in key order, a copy of that table did not end within 60 s, and not before the sale did. Its batches reached the locked rows, shrank to one row, and followed
+the buyers from then on. A batch cannot pass a locked row, whose writer may roll back. A stuck copy therefore alternates with a batch that backfills rows further on and records no progress.
+Once the buyers are among rows that are copied already, the batches pass them without a lock.
+
 ## The upgrade
 
 A routed transaction can hold a lock in a former keyspace across the version change. Making statements wait for such holders left a gap between a takeover and its replay, or deadlocked two holders.

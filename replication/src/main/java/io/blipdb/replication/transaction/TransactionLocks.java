@@ -1102,10 +1102,16 @@ final class TransactionLocks {
                 List<Access> replacedLocks,
                 LockPurpose purpose,
                 TransactionSnapshot.Step nextStep) {
-            if (!locks.isEmpty()
-                    && settings.getStatementKind() == StatementKind.BACKGROUND
-                    && settings.getLockWaitTimeoutNanos() == 0) {
-                return acquireWithoutQueueing(locks, nextStep);
+            if (!locks.isEmpty() && settings.getStatementKind() == StatementKind.BACKGROUND) {
+                // A batch waits only while it holds nothing, so it is in no cycle that could fail a client.
+                if (settings.getLockWaitTimeoutNanos() == 0 || manager.holdsOnlyOtherLocks(owner, List.of())) {
+                    return acquireWithoutQueueing(locks, nextStep);
+                }
+                if (locks.size() > 1) {
+                    List<Access> awaited =
+                            manager.listBlocked(owner, locks).stream().limit(1).toList();
+                    return acquireLocks(awaited, keys, purpose, () -> acquireWithoutQueueing(locks, nextStep));
+                }
             }
             CompletableFuture<@Nullable Void> wait = locks.isEmpty()
                     ? null

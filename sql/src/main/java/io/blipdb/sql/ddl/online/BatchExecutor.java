@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
@@ -8,6 +9,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Progress;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Backfills or validates the next rows of a schema change, and adapts a batch to conflicts.
@@ -15,6 +17,9 @@ import java.time.Duration;
  * <p>A batch first certifies the indexed columns of its whole range, which costs nothing per row. After a conflict it
  * lists the rows from a separate snapshot, and certifies only those that it writes. The client's write that makes it
  * fail has backfilled that row, and the retry skips it: each row conflicts at most once, however often it is written.
+ *
+ * <p>Clients that lock rows in key order, as the buyers of seats do, would keep every batch at their front. A batch that is
+ * stuck therefore backfills rows further on, without progress. The following batches pass those rows without a lock.
  */
 final class BatchExecutor {
     private static final int MAX_WRITTEN_BYTES = 512 * 1024;
@@ -22,6 +27,11 @@ final class BatchExecutor {
 
     /** The batches that certify single rows after a conflict, because the neighbors of a busy row are often busy. */
     private static final int ROW_CERTIFYING_BATCH_COUNT = 8;
+
+    /** The bounds of the number of rows that a lookahead skips. It doubles after each that fails. */
+    private static final int MIN_LOOKAHEAD_OFFSET = 64;
+
+    private static final int MAX_LOOKAHEAD_OFFSET = 65_536;
 
     /** Processes one row, and returns the approximate number of bytes that it wrote. */
     @FunctionalInterface
@@ -34,6 +44,8 @@ final class BatchExecutor {
     private int rowLimit;
     private int remainingRowCertifyingBatchCount;
     private boolean locksRows;
+    private boolean looksAhead;
+    private int lookaheadOffset = MIN_LOOKAHEAD_OFFSET;
 
     BatchExecutor(TransactionManager manager) {
         this.manager = manager;
@@ -41,7 +53,38 @@ final class BatchExecutor {
 
     /** Executes one batch of at most {@code maxRowCount} rows in {@code transaction}, and returns the new progress. */
     Progress executeBatch(Transaction transaction, ChangePlan plan, Progress progress, int maxRowCount) {
-        rowLimit = Math.min(maxRowCount, conflictRowLimit);
+        looksAhead &= progress.phase() == Progress.Phase.BACKFILL;
+        byte[] lookaheadKey = looksAhead ? findLookaheadKey(plan, progress) : null;
+        looksAhead = lookaheadKey != null;
+        if (lookaheadKey == null) {
+            rowLimit = Math.min(maxRowCount, conflictRowLimit);
+            return processRows(transaction, plan, progress);
+        }
+        rowLimit = maxRowCount;
+        var _ = processRows(transaction, plan, new Progress(progress.phase(), lookaheadKey, 0, 0, null));
+        return progress.afterEmptyBatch();
+    }
+
+    private byte @Nullable [] findLookaheadKey(ChangePlan plan, Progress progress) {
+        int keyspaceId = plan.getSource().getPrimaryIndex().keyspaceId();
+        try (Transaction snapshot = manager.beginLocalRead();
+                Cursor cursor = openCursor(snapshot, keyspaceId, progress, ColumnMask.EXISTENCE)) {
+            for (int rowCount = 0; cursor.next(); rowCount++) {
+                if (rowCount == lookaheadOffset) {
+                    return cursor.getKey();
+                }
+            }
+            lookaheadOffset = MIN_LOOKAHEAD_OFFSET;
+            return null;
+        }
+    }
+
+    private static Cursor openCursor(Transaction source, int keyspaceId, Progress progress, long columnMask) {
+        byte[] from = progress.nextKey().length == 0 ? Keys.getKeyspaceStart(keyspaceId) : progress.nextKey();
+        return source.scan(from, Keys.getKeyspaceEnd(keyspaceId), false, columnMask, LockMode.PLAIN);
+    }
+
+    private Progress processRows(Transaction transaction, ChangePlan plan, Progress progress) {
         if (rowLimit > 1) {
             // Waiting for one row would block the writers of all others, and could deadlock them.
             transaction.setLockWaitTimeout(Duration.ZERO);
@@ -68,6 +111,10 @@ final class BatchExecutor {
     }
 
     void recordCommit() {
+        if (looksAhead) {
+            looksAhead = false;
+            return;
+        }
         remainingRowCertifyingBatchCount = Math.max(remainingRowCertifyingBatchCount - 1, 0);
         conflictRowLimit = rowLimit * 2;
         locksRows = false;
@@ -77,9 +124,13 @@ final class BatchExecutor {
      * Columns can share a mask bit, so a row can conflict without being backfilled. The batch then queues for its lock.
      */
     void recordConflict() {
-        if (remainingRowCertifyingBatchCount > 0) {
+        if (looksAhead) {
+            looksAhead = false;
+            lookaheadOffset = lookaheadOffset < MAX_LOOKAHEAD_OFFSET ? lookaheadOffset * 2 : MIN_LOOKAHEAD_OFFSET;
+        } else if (remainingRowCertifyingBatchCount > 0) {
             locksRows = rowLimit == 1;
             conflictRowLimit = Math.max(rowLimit / 4, 1);
+            looksAhead = conflictRowLimit == 1;
         }
         remainingRowCertifyingBatchCount = ROW_CERTIFYING_BATCH_COUNT;
     }
@@ -89,10 +140,9 @@ final class BatchExecutor {
         int keyspaceId = (backfills ? plan.getSource() : plan.getTarget())
                 .getPrimaryIndex()
                 .keyspaceId();
-        byte[] from = progress.nextKey().length == 0 ? Keys.getKeyspaceStart(keyspaceId) : progress.nextKey();
         long columnMask = plan.getWriter().getColumnMask();
         int rowCount = 0;
-        try (Cursor cursor = source.scan(from, Keys.getKeyspaceEnd(keyspaceId), false, columnMask, LockMode.PLAIN)) {
+        try (Cursor cursor = openCursor(source, keyspaceId, progress, columnMask)) {
             long readBytes = 0;
             long writtenBytes = 0;
             for (; cursor.next(); rowCount++) {
@@ -113,7 +163,7 @@ final class BatchExecutor {
 
     /** {@code value} is at least as new as the transaction's snapshot, so certifying from that snapshot covers it. */
     private int backfillRow(Transaction transaction, TargetWriter writer, byte[] key, byte[] value) {
-        if (locksRows) {
+        if (locksRows && !looksAhead) {
             transaction.lockRow(key, LockMode.SHARED, LockWaitPolicy.WAIT);
         }
         transaction.requireUnchanged(key, writer.getColumnMask());

@@ -343,6 +343,44 @@ class PendingChangeTest {
         assertThat(client.query("SELECT a FROM t WHERE a < 0 ORDER BY a")).containsExactly("-3", "-2", "-1");
     }
 
+    /** The deletion locks the mapping of the uncopied row, and the insert also its key in the copy. */
+    @Test
+    void batchThatWaitsForARowDoesNotDeadlockItsHolder() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t MODIFY a DECIMAL(9)");
+        client.execute("BEGIN; DELETE FROM t WHERE id = 1");
+        CompletableFuture<Integer> outcome =
+                CompletableFuture.supplyAsync(change::finishChange, Thread::startVirtualThread);
+        awaitRowCount("SELECT 1 FROM performance_schema.data_lock_waits", 1);
+
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (1, 7, 0); COMMIT"))
+                .isZero();
+
+        assertThat(outcome.join()).isZero();
+        assertThat(client.query("SELECT a FROM t ORDER BY id")).containsExactly("7", "2");
+    }
+
+    /** Otherwise it would follow the buyers of seats, who lock rows in key order, until the end of the sale. */
+    @Test
+    void copyThatIsStuckAtOneWriterGetsAheadOfTheNext() {
+        client.execute(
+                "INSERT INTO t WITH RECURSIVE ids (id) AS (SELECT 3 UNION ALL SELECT id + 1 FROM ids WHERE id < 200)"
+                        + " SELECT id, id, 0 FROM ids");
+        PausedChange change = new PausedChange(database, "ALTER TABLE t MODIFY a DECIMAL(9)");
+        client.execute("BEGIN; UPDATE t SET b = 1 WHERE id = 1");
+        CompletableFuture<Integer> outcome =
+                CompletableFuture.supplyAsync(change::finishChange, Thread::startVirtualThread);
+        awaitRowCount("SELECT 1 FROM performance_schema.data_lock_waits", 1);
+        TestConnection nextWriter = database.connect();
+        nextWriter.execute("BEGIN; UPDATE t SET b = 1 WHERE id = 100");
+
+        client.execute("COMMIT");
+
+        awaitRowCount("SELECT 1 FROM performance_schema.blipdb_schema_changes WHERE phase = 'PUBLISH'", 1);
+        nextWriter.execute("COMMIT");
+        assertThat(outcome.join()).isZero();
+        assertThat(client.queryRow("SELECT COUNT(*), SUM(a), SUM(b) FROM t")).isEqualTo("200|20100|2");
+    }
+
     @Test
     void changeOutlivesItsConnection() {
         startLongChange().close();
