@@ -1,4 +1,4 @@
-# KILL misses a session on an evicted node (open)
+# KILL misses a session on an evicted node
 
 **Found by** an independent test of the core, which checked a record of requests under long cuts.
 
@@ -13,3 +13,10 @@ the connections that hold named or table locks.
 [the delayed request](bug-delayed-request-commits-after-eviction.md), but would close the connections of monitors.
 
 **Test.** `EvictedSessionKillTest`, an expected failure.
+
+## Closed
+
+`KILL` answers 1094 only while the view has every member, and 1047 otherwise. The id's origin does not narrow that, since a routed session keeps its id on any node.
+A node also remembers the users of the routed sessions that have left it. A `KILL` that finds only such a record first tells every node not to resume the session, so that its 1094 is true.
+
+Tests: `EvictedSessionKillTest`, and `LockHolderMoveTest.killEndsASessionThatHasLostItsRowLocksDuringAPauseOfTheRouter`.

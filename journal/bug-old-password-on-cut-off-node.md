@@ -1,4 +1,4 @@
-# A cut-off node accepts an old password for status and KILL QUERY (open)
+# A cut-off node accepts an old password for status and KILL QUERY
 
 **Found by** a review of the project's own records.
 
@@ -14,3 +14,17 @@ Expiring such logins after some time would only blind monitors in a long partiti
 **What bounds it.** The session reads no row or statement text, and is closed once the node has the current accounts.
 
 **Test.** `LoginKnownIssuesTest.cutOffNodeRefusesAnOldPassword`, expected to fail.
+
+## Closed
+
+The proof above overlooks eviction: a statement that waits for every member *of the view* ends after `eviction_timeout` at the latest. Account statements now do that
+(`AccountPropagation`), so a node that is still in the view has every change that has returned.
+
+A node must then know that it is still in the view. `isPrimary` does not prove it: the group's timers do not count a pause, so a node that is paused beyond its eviction and
+resumes behind a cut stays primary for another timeout. `ViewLease` takes a read barrier twice a second, and trusts it for 90% of the timeout from its start. A blip of 8 s fits into that.
+Without the lease an unconfirmed session gets 1047 for the process list, and its `KILL QUERY` waits for the confirmation.
+
+Status and variables stay readable with the last password that the node knows. The admin port shows the status without any password, and Connector/J reads variables in every
+login, so refusing them would lock Java monitors out of exactly the node that they have to report on.
+
+Tests: `LoginSafetyTest` and `ViewLeaseTest`.

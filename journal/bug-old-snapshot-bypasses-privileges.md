@@ -12,7 +12,9 @@ since the snapshot, all privileges must also hold in the snapshot's catalog, or 
 
 **Rejected.** Error 1412 for every changed object would break the promise that a transaction sees its snapshot's schema. Both catalogs for every statement would keep a new grant from reaching open transactions.
 
-**Limits.** Rows that were deleted before a grant remain visible to an older snapshot, as in any multi-version read. `SHOW CREATE` and `information_schema` show the snapshot's definitions under the current grants.
+**Limits.** Rows that were deleted before a grant remain visible to an older snapshot, as in any multi-version read.
+
+**Definitions.** `SHOW CREATE` and `information_schema` showed the snapshot's definitions under the current grants. They now give 1412 for a changed object if the account has a newer grant.
 
 **Test.** `SnapshotPrivilegeTest`.
 

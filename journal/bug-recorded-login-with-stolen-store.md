@@ -1,4 +1,4 @@
-# A recorded first login and a stolen store permit a login (open)
+# A recorded first login and a stolen store permit a login
 
 **Found by** a review of the project's own records.
 
@@ -24,3 +24,22 @@ Step 2 is needed: the promises about drivers and plugins alone would permit a ke
 **What bounds it.** `require_tls`, or a client that uses TLS, prevents the recording. Changing the password ends the exposure. Either part alone permits no login.
 
 **Test.** `LoginKnownIssuesTest.storedCredentialAndARecordedFirstLoginPermitNoLogin`, expected to fail.
+
+## Closed
+
+The proof stands, so one of its steps had to go. The part of a credential that a recording unlocks is now encrypted under `encryption.key` (`CredentialVault`), for both plugins.
+Beside it lies a salted hash of that part. Both can be computed from a stored credential without its password, so `CredentialSealing` converts those of earlier releases.
+
+A cluster that is restored under another key cannot open them. It asks for the password itself, by MySQL's full login over TLS or RSA, recomputes the part, compares its hash, and stores it under
+its own key. So no password is lost, and step 1 is given up for one login of each account: the Java and Node.js drivers refuse RSA without an option.
+
+| Rejected | Why |
+|---|---|
+| Encryption alone | A restore without the key loses every password |
+| Leaving `mysql_native_password` as it is | Its stored digest and any recorded login permit a login too |
+| A key derived from `root-password` | It can be guessed, and operators change it |
+
+The RSA key belongs to the process. A router that moves a login between the key and its use makes that login fail, once.
+Logs, archives and backups from before the conversion keep the earlier form until the password changes.
+
+Tests: `LoginSafetyTest`, `RestoredLoginTest` with seven driver configurations, and `AccountStatementsTest`.

@@ -2,6 +2,7 @@ package io.blipdb.mysql;
 
 import com.google.common.base.Strings;
 import io.blipdb.mysql.authentication.Challenge;
+import io.blipdb.mysql.authentication.FullLogin;
 import io.blipdb.mysql.authentication.LoginRequest;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PayloadReader;
@@ -127,7 +128,8 @@ final class Authenticator {
             return;
         }
         PayloadReader reader = new PayloadReader(payload);
-        Capabilities capabilities = new Capabilities((int) reader.readInteger(4) & getServerCapabilityFlags());
+        Capabilities requested = new Capabilities((int) reader.readInteger(4));
+        Capabilities capabilities = new Capabilities(requested.flags() & getServerCapabilityFlags());
         output.getResponses().setCapabilities(capabilities);
         if (!capabilities.contains(Capabilities.PROTOCOL_41)) {
             throw new SqlException(ErrorCode.HANDSHAKE_ERROR);
@@ -141,6 +143,11 @@ final class Authenticator {
         } else {
             output.getSession().setMultiStatementsAllowed(capabilities.contains(Capabilities.MULTI_STATEMENTS));
             LoginRequest request = LoginRequest.readHandshakeResponse(reader, capabilities);
+            // Other libraries may set the flag too, but compress only if the server has offered it.
+            if (requested.contains(Capabilities.COMPRESS) && request.isPhpLibrary()) {
+                throw SqlException.unsupported(
+                        "the compressed protocol; connect without MYSQLI_CLIENT_COMPRESS or PDO::MYSQL_ATTR_COMPRESS");
+            }
             connection.getDispatcher().setMariaDbBinlogProgram(request.isMariaDbBinlogProgram());
             selectCollation(request);
             startLogin(request);
@@ -222,7 +229,29 @@ final class Authenticator {
                         nonce,
                         proof::withKeyResponse);
             }
+            case Login.PasswordRequest _ -> requestPassword(request, proof);
         }
+    }
+
+    private void requestPassword(LoginRequest request, PasswordProof proof) {
+        // The client masks its password with the nonce that it has received last.
+        byte[] nonce = sentStepCount > 1 && steps.get(sentStepCount - 2) instanceof Login.KeyRequest(byte[] keyNonce)
+                ? keyNonce
+                : proof.nonce();
+        Consumer<byte[]> passwordHandler = password -> logIn(request, proof.withPassword(password), proof.pluginName());
+        FullLogin.writePasswordRequest(output.getPackets());
+        output.sendPackets();
+        connection.requestPayload(payload -> {
+            if (FullLogin.isPublicKeyRequest(payload)) {
+                FullLogin.writePublicKey(output.getPackets());
+                output.sendPackets();
+                connection.requestPayload(
+                        ciphertext -> passwordHandler.accept(FullLogin.decryptPassword(ciphertext, nonce)));
+            } else {
+                passwordHandler.accept(
+                        isEncrypted ? FullLogin.readPassword(payload) : FullLogin.decryptPassword(payload, nonce));
+            }
+        });
     }
 
     private void repeatChallenge(LoginRequest request, PasswordProof proof, String pluginName) {

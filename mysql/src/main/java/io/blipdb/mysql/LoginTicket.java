@@ -14,6 +14,10 @@ import java.util.List;
  * @param steps the challenges after the greeting, which depend on the passwords that the node has cached
  */
 record LoginTicket(long connectionId, InetSocketAddress address, byte[] nonce, List<Login.Step> steps) {
+    private static final int PLUGIN_MISMATCH = 0;
+    private static final int KEY_REQUEST = 1;
+    private static final int PASSWORD_REQUEST = 2;
+
     static LoginTicket decode(byte[] bytes) {
         ByteBuf source = Unpooled.wrappedBuffer(bytes);
         return new LoginTicket(
@@ -32,15 +36,21 @@ record LoginTicket(long connectionId, InetSocketAddress address, byte[] nonce, L
     }
 
     private static Login.Step readStep(ByteBuf source) {
-        return source.readBoolean()
-                ? new Login.KeyRequest(Fields.readArray(source))
-                : new Login.PluginMismatch(Fields.readString(source));
+        int kind = source.readByte();
+        return switch (kind) {
+            case PLUGIN_MISMATCH -> new Login.PluginMismatch(Fields.readString(source));
+            case KEY_REQUEST -> new Login.KeyRequest(Fields.readArray(source));
+            case PASSWORD_REQUEST -> new Login.PasswordRequest();
+            default -> throw new IllegalArgumentException("a login ticket has a step of kind " + kind);
+        };
     }
 
     private static void writeStep(Login.Step step, ByteBuf target) {
         switch (step) {
-            case Login.KeyRequest(byte[] keyNonce) -> Fields.writeArray(target.writeBoolean(true), keyNonce);
-            case Login.PluginMismatch(String pluginName) -> Fields.writeString(target.writeBoolean(false), pluginName);
+            case Login.PluginMismatch(String pluginName) ->
+                Fields.writeString(target.writeByte(PLUGIN_MISMATCH), pluginName);
+            case Login.KeyRequest(byte[] keyNonce) -> Fields.writeArray(target.writeByte(KEY_REQUEST), keyNonce);
+            case Login.PasswordRequest _ -> target.writeByte(PASSWORD_REQUEST);
         }
     }
 }

@@ -70,6 +70,12 @@ public interface TransactionManager {
     /** Returns the lowest seqno that a reachable member of the view is known to have applied. */
     long getSlowestAppliedSeqno();
 
+    /** Returns whether every member of the view, reachable or not, is known to have applied {@code seqno}. */
+    boolean isAppliedByView(long seqno);
+
+    /** Returns whether the latest applied view has every configured member. */
+    boolean isViewComplete();
+
     /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). It may read the disk. */
     RangeEstimate estimateRange(byte[] from, byte[] to);
 

@@ -18,7 +18,7 @@ public final class Challenge {
     private static final int RESERVED_BYTES = 10;
     private static final int STATUS_AUTOCOMMIT = 2;
     private static final int PLUGIN_SWITCH_HEADER = 0xFE;
-    private static final byte PLUGIN_DATA_HEADER = 1;
+    static final byte PLUGIN_DATA_HEADER = 1;
     private static final byte[] FAST_AUTHENTICATION_SUCCESS = {PLUGIN_DATA_HEADER, 3};
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -78,7 +78,7 @@ public final class Challenge {
 
     /** Writes what the plugin that answered last for an accepted {@code proof} expects before the OK packet. */
     public static void writeAcceptance(PacketWriter writer, PasswordProof proof, String pluginName) {
-        if (!proof.isEmpty() && pluginName.equals(CACHING_SHA2_PASSWORD)) {
+        if (!proof.isEmpty() && proof.password() == null && pluginName.equals(CACHING_SHA2_PASSWORD)) {
             writer.startPacket();
             writer.writeBytes(FAST_AUTHENTICATION_SUCCESS);
             writer.endPacket();

@@ -16,6 +16,8 @@ import java.util.Set;
  * @param collationId the client's collation, or 0 if it names none
  * @param isWaitingForNonce whether {@code response} is empty because the client's plugin has not been given a nonce.
  *     Only the name of the client's library tells that from an empty password.
+ * @param libraryName the client's library as it names itself, or an empty string
+ * @param programName the same for its program
  */
 public record LoginRequest(
         String user,
@@ -24,7 +26,8 @@ public record LoginRequest(
         int collationId,
         String pluginName,
         boolean isWaitingForNonce,
-        boolean isMariaDbBinlogProgram) {
+        String libraryName,
+        String programName) {
     private static final String LIBRARY_ATTRIBUTE = "_client_name";
     private static final String PROGRAM_ATTRIBUTE = "program_name";
     private static final String MYSQL_C_LIBRARY = "libmysql";
@@ -56,7 +59,8 @@ public record LoginRequest(
                 collationId,
                 pluginName,
                 isWaitingForNonce,
-                names.equals(Map.of(LIBRARY_ATTRIBUTE, MARIADB_C_LIBRARY, PROGRAM_ATTRIBUTE, "mysqlbinlog")));
+                names.getOrDefault(LIBRARY_ATTRIBUTE, ""),
+                names.getOrDefault(PROGRAM_ATTRIBUTE, ""));
     }
 
     /** Reads COM_CHANGE_USER from after its command byte. */
@@ -70,7 +74,15 @@ public record LoginRequest(
         boolean isWaitingForNonce = response.length == 0
                 && AuthenticationPlugin.findByName(pluginName).isPresent()
                 && MYSQL_C_LIBRARY.equals(readClientNames(reader, capabilities).get(LIBRARY_ATTRIBUTE));
-        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce, false);
+        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce, "", "");
+    }
+
+    public boolean isMariaDbBinlogProgram() {
+        return libraryName.equals(MARIADB_C_LIBRARY) && programName.equals("mysqlbinlog");
+    }
+
+    public boolean isPhpLibrary() {
+        return libraryName.equals("mysqlnd");
     }
 
     private static byte[] readShortResponse(PayloadReader reader, Capabilities capabilities) {

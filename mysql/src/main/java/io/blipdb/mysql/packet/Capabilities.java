@@ -6,6 +6,7 @@ public record Capabilities(int flags) {
     public static final int FOUND_ROWS = 1 << 1;
     public static final int LONG_FLAG = 1 << 2;
     public static final int CONNECT_WITH_DB = 1 << 3;
+    public static final int COMPRESS = 1 << 5;
     public static final int LOCAL_FILES = 1 << 7;
     public static final int PROTOCOL_41 = 1 << 9;
     public static final int INTERACTIVE = 1 << 10;

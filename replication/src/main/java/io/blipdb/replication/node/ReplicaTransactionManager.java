@@ -117,6 +117,20 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean isAppliedByView(long seqno) {
+        return group.getStatus().listAllMembers().stream()
+                .filter(status -> status.member().id() != getLocalMemberId())
+                .allMatch(status -> status.appliedSeqno() >= seqno
+                        || !isMemberInView(status.member().id()));
+    }
+
+    @Override
+    public boolean isViewComplete() {
+        return group.getStatus().listAllMembers().stream()
+                .allMatch(status -> isMemberInView(status.member().id()));
+    }
+
+    @Override
     public RangeEstimate estimateRange(byte[] from, byte[] to) {
         SizeEstimate estimate = store.estimateSize(from, to);
         return new RangeEstimate(estimate.keyCount(), estimate.sizeBytes());

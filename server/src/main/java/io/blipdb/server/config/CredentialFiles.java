@@ -51,7 +51,7 @@ public record CredentialFiles(Path directory, String baseName) {
         return key;
     }
 
-    /** Throws if other users can access the encryption key, which is otherwise read only when it is used. */
+    /** Throws if other users can access the encryption key. */
     public void checkEncryptionKeyPermissions() throws IOException {
         if (Files.exists(getEncryptionKeyFile())) {
             SecretFiles.checkOwnerOnly(getEncryptionKeyFile());

@@ -24,6 +24,7 @@ import io.blipdb.server.monitor.StatusVariables;
 import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
+import io.blipdb.sql.account.SecretCipher;
 import io.blipdb.sql.follower.Follower;
 import io.blipdb.sql.follower.PasswordCipher;
 import io.blipdb.sql.session.SqlEngine;
@@ -93,6 +94,7 @@ public final class Node {
                 () -> StatusVariables.listVariables(observeLayers()),
                 layers.getBinaryLogWriter());
         closer.register(engine::close);
+        engine.startBackgroundTasks();
         Follower follower = engine.startFollower(
                 config.local().name(), () -> runtime.getGroup().getStatus().clusterId());
         closer.register(follower::close);
@@ -193,6 +195,7 @@ public final class Node {
                 resources.getWorkerThreadCount(),
                 config.sql().slowQueryThreshold(),
                 config.dataDirectory(),
+                new SecretCipher(config.getCredentials().readEncryptionKey()),
                 new PasswordCipher(config.getCredentials()::readEncryptionKey),
                 config.dataDirectory().resolve("connection-ids"));
     }

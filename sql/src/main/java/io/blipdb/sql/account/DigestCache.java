@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,17 @@ public final class DigestCache implements AutoCloseable {
         }
     }
 
+    /** A slow check of a password. Once {@code decision} holds, the {@code action} has no further effect. */
+    public record Task(ByteBuffer salt, BooleanSupplier decision, Runnable action) {
+        public boolean isDecided() {
+            return decision.getAsBoolean();
+        }
+    }
+
     /** Sources take turns, so guesses delay the login of another account or address by at most one decryption. */
     private record Source(InetAddress address, ByteBuffer salt) {}
 
-    private record Request(Attempt attempt, CompletableFuture<Void> completion) {}
+    private record Request(Task task, CompletableFuture<Void> completion) {}
 
     private final Cache<ByteBuffer, Map<AuthenticationPlugin, byte[]>> digestsBySalt =
             Caffeine.newBuilder().maximumSize(MAX_ACCOUNT_COUNT).build();
@@ -68,10 +76,14 @@ public final class DigestCache implements AutoCloseable {
                 || failedAttempts.getIfPresent(attempt.id()) != null;
     }
 
-    /** Returns a future that completes once {@code attempt} is decided. Cancelling it withdraws the attempt. */
-    public synchronized CompletableFuture<Void> startDecryption(Attempt attempt, InetAddress clientAddress) {
-        var source = new Source(clientAddress, attempt.getSalt());
-        var request = new Request(attempt, new CompletableFuture<>());
+    public Task createDecryption(Attempt attempt) {
+        return new Task(attempt.getSalt(), () -> isDecided(attempt), () -> decryptDigests(attempt));
+    }
+
+    /** Returns a future that completes once {@code task} is decided. Cancelling it withdraws the task. */
+    public synchronized CompletableFuture<Void> startTask(Task task, InetAddress clientAddress) {
+        var source = new Source(clientAddress, task.salt());
+        var request = new Request(task, new CompletableFuture<>());
         requests.addElement(source, request);
         request.completion().whenComplete((_, _) -> requests.removeElement(source, request));
         if (!isProcessing) {
@@ -89,13 +101,15 @@ public final class DigestCache implements AutoCloseable {
     private void processRequests() {
         for (Request request = takeRequest(); request != null; request = takeRequest()) {
             try {
-                decryptDigests(request.attempt());
+                if (!request.task().isDecided()) {
+                    request.task().action().run();
+                }
                 request.completion().complete(null);
             } catch (RuntimeException failure) {
                 request.completion().completeExceptionally(failure);
             }
             for (Request waiting : requests.listElements()) {
-                if (isDecided(waiting.attempt())) {
+                if (waiting.task().isDecided()) {
                     waiting.completion().complete(null);
                 }
             }
@@ -109,12 +123,10 @@ public final class DigestCache implements AutoCloseable {
     }
 
     private void decryptDigests(Attempt attempt) {
-        if (!isDecided(attempt)) {
-            attempt.encrypted()
-                    .decrypt(attempt.keyResponse())
-                    .ifPresentOrElse(
-                            digests -> digestsBySalt.put(attempt.getSalt(), digests),
-                            () -> failedAttempts.put(attempt.id(), true));
-        }
+        attempt.encrypted()
+                .decrypt(attempt.keyResponse())
+                .ifPresentOrElse(
+                        digests -> digestsBySalt.put(attempt.getSalt(), digests),
+                        () -> failedAttempts.put(attempt.id(), true));
     }
 }

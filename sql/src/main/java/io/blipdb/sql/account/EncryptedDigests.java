@@ -7,18 +7,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -34,25 +31,30 @@ public record EncryptedDigests(byte[] nonce, byte[] salt, int iterationCount, Li
     /** Twenty times MySQL's count. It delays only the first login of an account on each node. */
     private static final int ITERATION_COUNT = 100_000;
 
-    private static final int SALT_BYTES = 16;
+    static final int SALT_BYTES = 16;
     private static final int KEY_BITS = 256;
     private static final int SHA2_DIGEST_BYTES = 32;
 
-    /** A constant initialization vector is safe, because each key encrypts one message. */
-    private static final GCMParameterSpec CIPHER_PARAMETERS = new GCMParameterSpec(128, new byte[12]);
-
     static EncryptedDigests create(byte[] nonce, String password) {
-        byte[] salt = new byte[SALT_BYTES];
-        new SecureRandom().nextBytes(salt);
+        return new EncryptedDigests(nonce, SecretCipher.createRandomBytes(SALT_BYTES), ITERATION_COUNT, List.of())
+                .withPassword(password);
+    }
+
+    /** Returns the digests of {@code password} under this nonce and salt. It is slow. */
+    EncryptedDigests withPassword(String password) {
         byte[] plaintext = Bytes.concat(
                 CACHING_SHA2_PASSWORD.computeDigest(password), MYSQL_NATIVE_PASSWORD.computeDigest(password));
         // Some drivers, such as PyMySQL 1.0, take the zero byte that ends the packet for a part of the nonce.
-        List<byte[]> ciphertexts = Stream.of(nonce, Arrays.copyOf(nonce, nonce.length + 1))
+        List<byte[]> newCiphertexts = Stream.of(nonce, Arrays.copyOf(nonce, nonce.length + 1))
                 .map(variant ->
-                        deriveKey(CACHING_SHA2_PASSWORD.computeResponse(password, variant), salt, ITERATION_COUNT))
+                        deriveKey(CACHING_SHA2_PASSWORD.computeResponse(password, variant), salt, iterationCount))
                 .map(key -> applyCipher(Cipher.ENCRYPT_MODE, key, plaintext).orElseThrow())
                 .toList();
-        return new EncryptedDigests(nonce, salt, ITERATION_COUNT, ciphertexts);
+        return withCiphertexts(newCiphertexts);
+    }
+
+    EncryptedDigests withCiphertexts(List<byte[]> newCiphertexts) {
+        return new EncryptedDigests(nonce, salt, iterationCount, newCiphertexts);
     }
 
     /** Depends only on the name, so that an unknown user gets the same challenge as an existing one. */
@@ -73,8 +75,8 @@ public record EncryptedDigests(byte[] nonce, byte[] salt, int iterationCount, Li
                 .findFirst();
     }
 
-    private static SecretKey deriveKey(byte[] keyResponse, byte[] salt, int iterationCount) {
-        var input = new PBEKeySpec(HexFormat.of().formatHex(keyResponse).toCharArray(), salt, iterationCount, KEY_BITS);
+    static SecretKey deriveKey(byte[] secret, byte[] salt, int iterationCount) {
+        var input = new PBEKeySpec(HexFormat.of().formatHex(secret).toCharArray(), salt, iterationCount, KEY_BITS);
         try {
             SecretKey key = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256").generateSecret(input);
             return new SecretKeySpec(key.getEncoded(), "AES");
@@ -83,16 +85,8 @@ public record EncryptedDigests(byte[] nonce, byte[] salt, int iterationCount, Li
         }
     }
 
-    /** Returns nothing if {@code input} was encrypted under another key. */
+    /** A constant nonce is safe, because each key encrypts one message. */
     private static Optional<byte[]> applyCipher(int mode, SecretKey key, byte[] input) {
-        try {
-            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-            cipher.init(mode, key, CIPHER_PARAMETERS);
-            return Optional.of(cipher.doFinal(input));
-        } catch (AEADBadTagException wrongKey) {
-            return Optional.empty();
-        } catch (GeneralSecurityException failure) {
-            throw new IllegalStateException("AES/GCM is not available", failure);
-        }
+        return SecretCipher.applyCipher(mode, key, new byte[SecretCipher.NONCE_BYTES], input);
     }
 }

@@ -8,6 +8,7 @@ import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.Progress;
@@ -36,14 +37,25 @@ public final class CatalogService implements AutoCloseable {
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
     private final SchemaChangeRecovery recovery;
+    private final CredentialVault vault;
+    private final CredentialSealing sealing;
     private volatile boolean isClosed;
 
     /** {@code statementCounter} counts the statements of clients, to which schema changes yield. */
     public CatalogService(
-            TransactionManager transactionManager, CatalogCache catalogCache, LongSupplier statementCounter) {
+            TransactionManager transactionManager,
+            CatalogCache catalogCache,
+            CredentialVault vault,
+            LongSupplier statementCounter) {
         this.transactions = new CatalogTransactions(transactionManager, catalogCache);
         this.loadProbe = new NodeLoadProbe(transactionManager, statementCounter);
         this.recovery = new SchemaChangeRecovery(transactions, loadProbe, STALL_TIMEOUT);
+        this.vault = vault;
+        this.sealing = new CredentialSealing(transactions, vault);
+    }
+
+    public void startCredentialSealing() {
+        sealing.start();
     }
 
     /** Returns a plan that checks its own privileges. */
@@ -93,8 +105,8 @@ public final class CatalogService implements AutoCloseable {
 
     /** Makes {@code root@%} an unlocked account with every privilege and {@code password}. It checks no privilege. */
     public void resetRootAccount(String password) {
-        Account root = Account.createRoot(
-                Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, AccountName.ROOT.user(), password));
+        Account root = Account.createRoot(vault.sealCredential(
+                Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, AccountName.ROOT.user(), password)));
         transactions.executeEdit(editor -> {
             editor.resetRootAccount(root);
             return root;
@@ -112,17 +124,20 @@ public final class CatalogService implements AutoCloseable {
 
             @Override
             public void execute(StatementContext context, ResultSink sink) {
-                action.accept(
-                        statement,
-                        new DefinitionContext(
-                                        context,
-                                        sink,
-                                        names,
-                                        transactions.withLockWaitTimeout(getLockWaitTimeout(context)),
-                                        loadProbe,
-                                        () -> isClosed,
-                                        !(statement instanceof AccountStatement))
-                                .enableInterruption());
+                DefinitionContext definition = new DefinitionContext(
+                                context,
+                                sink,
+                                names,
+                                transactions.withLockWaitTimeout(getLockWaitTimeout(context)),
+                                loadProbe,
+                                vault,
+                                () -> isClosed,
+                                !(statement instanceof AccountStatement))
+                        .enableInterruption();
+                action.accept(statement, definition);
+                if (statement instanceof AccountStatement && !context.isFromSource()) {
+                    AccountPropagation.awaitMembers(definition);
+                }
             }
         };
     }
@@ -144,6 +159,7 @@ public final class CatalogService implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        sealing.close();
         recovery.close();
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.binder.table.MariaDbGenerations;
@@ -50,6 +51,7 @@ record DefinitionContext(
         NameResolver names,
         CatalogTransactions transactions,
         LoadProbe loadProbe,
+        CredentialVault vault,
         BooleanSupplier isNodeStopping,
         boolean isLogged) {
     static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
@@ -72,7 +74,14 @@ record DefinitionContext(
 
     private DefinitionContext withInterruptCheck(Runnable check) {
         return new DefinitionContext(
-                session, sink, names, transactions.withInterruptCheck(check), loadProbe, isNodeStopping, isLogged);
+                session,
+                sink,
+                names,
+                transactions.withInterruptCheck(check),
+                loadProbe,
+                vault,
+                isNodeStopping,
+                isLogged);
     }
 
     Account getAccount() {

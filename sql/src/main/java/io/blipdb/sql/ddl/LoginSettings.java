@@ -22,7 +22,7 @@ final class LoginSettings {
 
     static Account applySettings(
             Account account, UserSpecification user, AccountOptions options, DefinitionContext context) {
-        Credential credential = createCredential(user, account);
+        Credential credential = context.vault().sealCredential(createCredential(user, account));
         return account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
                 .withOptions(
                         requireNonNullElse(options.maxConnectionCount(), account.maxConnectionCount()),

@@ -2,6 +2,8 @@ package io.blipdb.sql.executor;
 
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,9 @@ public interface SessionMetadata {
 
     /** Returns the authenticated account with its current privileges. */
     Account getAccount();
+
+    /** Throws error 1412 if the account may have been granted only a later definition of {@code name} than {@code catalog} has. */
+    void checkDefinitionAccess(Catalog catalog, QualifiedName name);
 
     /** Returns the system variables as SHOW VARIABLES displays them, in any order. */
     Map<String, String> getSystemVariables(boolean global);

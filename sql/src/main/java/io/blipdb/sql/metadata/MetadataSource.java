@@ -76,6 +76,10 @@ record MetadataSource(Catalog catalog, TransactionManager manager, StatementCont
     }
 
     private boolean isListed(QualifiedName name) {
-        return nameFilter.matchesName(name) && getAccount().canAccessTable(name.database(), name.name());
+        boolean isListed = nameFilter.matchesName(name) && getAccount().canAccessTable(name.database(), name.name());
+        if (isListed) {
+            getSession().checkDefinitionAccess(catalog, name);
+        }
+        return isListed;
     }
 }

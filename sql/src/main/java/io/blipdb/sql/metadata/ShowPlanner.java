@@ -68,6 +68,7 @@ public final class ShowPlanner {
                     account.name().host(),
                     name.name());
         }
+        context.getSessionMetadata().checkDefinitionAccess(catalog, name);
     }
 
     private static ShowPlan planCreateDatabase(ShowStatement.ShowCreateDatabase show, Catalog catalog) {
@@ -105,7 +106,8 @@ public final class ShowPlanner {
         return new ShowPlan(
                 Kind.READ,
                 createTextColumns("View", "Create View", "character_set_client", "collation_connection"),
-                (_, rows) -> {
+                (context, rows) -> {
+                    context.getSessionMetadata().checkDefinitionAccess(catalog, name);
                     View view = catalog.findView(name);
                     if (view == null) {
                         throw new SqlException(

@@ -516,8 +516,11 @@ final class ExecutionContext implements CommandContext {
         }
         SqlEngine engine = session.getEngine();
         Session localTarget = engine.getSessions().findSession(connectionId);
-        // A driver cancels a statement from a new connection, which must also work while the node is cut off.
-        if (!queryOnly || localTarget == null || !localTarget.getUserName().equals(session.getUserName())) {
+        // A driver cancels a statement from a new connection, which must also work during a blip.
+        if (!queryOnly
+                || session.getLogins().mayBeOutdated()
+                || localTarget == null
+                || !localTarget.getUserName().equals(session.getUserName())) {
             refreshAccount();
         }
         if (connectionId != session.getId() && isAccountDropped()) {
@@ -527,12 +530,25 @@ final class ExecutionContext implements CommandContext {
             // The outcome awaits the router. A restart on a worker for that wait would send a second request.
             control.requireWorkerThread();
         }
-        CompletableFuture<SessionRegistry.KillOutcome> outcome = engine.getPeerSessions()
-                .killSession(new SessionRegistry.KillRequest(
-                        connectionId,
-                        queryOnly,
-                        session.getUserName(),
-                        getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)));
+        switch (awaitKill(new SessionRegistry.KillRequest(
+                connectionId,
+                queryOnly,
+                session.getUserName(),
+                getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)))) {
+            case NOT_FOUND -> throw createMissingConnectionError(connectionId);
+            case DEPARTED -> {
+                // The connection has either ended or awaits its router. After the notice, no node resumes it.
+                var _ = awaitKill(SessionRegistry.KillRequest.createNotice(connectionId));
+                throw createMissingConnectionError(connectionId);
+            }
+            case DENIED -> throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
+            case KILLED -> {}
+        }
+    }
+
+    private SessionRegistry.KillOutcome awaitKill(SessionRegistry.KillRequest request) {
+        CompletableFuture<SessionRegistry.KillOutcome> outcome =
+                session.getEngine().getPeerSessions().killSession(request);
         try {
             if (!outcome.isDone()) {
                 control.awaitCompletion(outcome);
@@ -540,11 +556,16 @@ final class ExecutionContext implements CommandContext {
         } finally {
             outcome.cancel(false);
         }
-        switch (outcome.join()) {
-            case NOT_FOUND -> throw new SqlException(ErrorCode.NO_SUCH_THREAD, connectionId);
-            case DENIED -> throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
-            case KILLED -> {}
-        }
+        return outcome.join();
+    }
+
+    private SqlException createMissingConnectionError(long connectionId) {
+        return session.getEngine().getTransactionManager().isViewComplete()
+                ? new SqlException(ErrorCode.NO_SUCH_THREAD, connectionId)
+                : new SqlException(
+                        ErrorCode.UNKNOWN_COM_ERROR,
+                        "No node of the view has connection %d, but a member outside the view may have it"
+                                .formatted(connectionId));
     }
 
     /** Precedes an effect on other sessions by a statement that has had no read barrier. */

@@ -50,12 +50,15 @@ public record Login(
     /** The client has to answer {@code nonce} with caching_sha2_password, which yields the proof's key response. */
     public record KeyRequest(byte[] nonce) implements Step {}
 
-    /** The login has to be verified again once {@code attempt} is decided. The session does that itself. */
-    record Pending(DigestCache.Attempt attempt) implements Result {}
+    /** The client has to send its password, which caching_sha2_password does only over TLS or under an RSA key. */
+    public record PasswordRequest() implements Step {}
 
-    Result verify(Catalog catalog, InetAddress address, DigestCache digests) {
+    /** The login has to be verified again once {@code task} is decided. The session does that itself. */
+    record Pending(DigestCache.Task task) implements Result {}
+
+    Result verify(Catalog catalog, InetAddress address, SqlEngine engine) {
         Account account = catalog.getAccounts().findAccount(user, address);
-        PasswordCheck check = createCheck(address, digests);
+        PasswordCheck check = createCheck(address, engine);
         Optional<Result> nextStep = check.findNextStep(account);
         if (nextStep.isPresent()) {
             return nextStep.get();
@@ -78,7 +81,7 @@ public record Login(
                 database == null ? null : catalog.getDatabase(Database.normalizeName(database)));
     }
 
-    PasswordCheck createCheck(InetAddress address, DigestCache digests) {
-        return new PasswordCheck(user, address, proof, digests);
+    PasswordCheck createCheck(InetAddress address, SqlEngine engine) {
+        return new PasswordCheck(user, address, proof, engine.getDigests(), engine.getCredentialVault());
     }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verifies the logins of one session. A node that is cut off cannot know the current accounts, yet monitors must be able
  * to connect to it. Such a login is <i>unconfirmed</i>: the session can read the node's status, and anything else first
- * waits for a read barrier and has the login verified again.
+ * waits for a read barrier and has the login verified again. Under a {@link ViewLease} it can also list the node's
+ * connections and cancel the statements of its user.
  */
 final class LoginVerifier {
     private static final int BARRIER_TIMEOUT_MILLIS = 100;
@@ -23,6 +24,9 @@ final class LoginVerifier {
     private final SqlEngine engine;
     private final Client client;
     private volatile @Nullable Login unconfirmedLogin;
+
+    /** Whether the node had applied every completed account statement when it verified {@code unconfirmedLogin}. */
+    private volatile boolean hadViewLease;
 
     /** Completes when the session closes. */
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
@@ -41,12 +45,18 @@ final class LoginVerifier {
         client.getEventLoop().schedule(() -> barrier.complete(false), timeoutMillis, TimeUnit.MILLISECONDS);
         return barrier.thenCompose(isCurrent -> {
             setUnconfirmedLogin(isCurrent ? null : login);
+            hadViewLease = engine.getViewLease().isValid();
             return verifyLocally(login);
         });
     }
 
     boolean isConfirmed() {
         return unconfirmedLogin == null;
+    }
+
+    /** Returns whether the login may rest on a password that an account statement has already replaced. */
+    boolean mayBeOutdated() {
+        return !isConfirmed() && !hadViewLease;
     }
 
     /**
@@ -65,7 +75,7 @@ final class LoginVerifier {
                         result -> {
                             if (!(result instanceof Login.Accepted accepted
                                     && accepted.account().equals(identity))) {
-                                throw login.createCheck(client.getAddress().getAddress(), engine.getDigests())
+                                throw login.createCheck(client.getAddress().getAddress(), engine)
                                         .createAccessError();
                             }
                             confirmLogin(login, accepted);
@@ -83,13 +93,13 @@ final class LoginVerifier {
         closure.complete(true);
     }
 
-    private CompletableFuture<Void> startDecryption(DigestCache.Attempt attempt) {
-        CompletableFuture<Void> decryption =
-                engine.getDigests().startDecryption(attempt, client.getAddress().getAddress());
-        closure.thenRun(() -> decryption.cancel(false));
+    private CompletableFuture<Void> startTask(DigestCache.Task task) {
+        CompletableFuture<Void> completion =
+                engine.getDigests().startTask(task, client.getAddress().getAddress());
+        closure.thenRun(() -> completion.cancel(false));
         // A cancellation must not be reported as an internal error.
-        return decryption.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                decryption.isCancelled() ? new SqlException(ErrorCode.QUERY_INTERRUPTED) : failure));
+        return completion.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                completion.isCancelled() ? new SqlException(ErrorCode.QUERY_INTERRUPTED) : failure));
     }
 
     private synchronized void setUnconfirmedLogin(@Nullable Login login) {
@@ -110,10 +120,10 @@ final class LoginVerifier {
                         engine,
                         client.getEventLoop(),
                         (catalog, _) ->
-                                login.verify(catalog, client.getAddress().getAddress(), engine.getDigests()))
+                                login.verify(catalog, client.getAddress().getAddress(), engine))
                 .start()
                 .thenCompose(result -> result instanceof Login.Pending pending
-                        ? startDecryption(pending.attempt()).thenCompose(_ -> verifyLocally(login))
+                        ? startTask(pending.task()).thenCompose(_ -> verifyLocally(login))
                         : CompletableFuture.completedFuture(result));
     }
 }

@@ -1,11 +1,13 @@
 package io.blipdb.sql.session;
 
 import static io.blipdb.sql.account.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.account.EncryptedDigests;
 import io.blipdb.sql.error.ErrorCode;
@@ -16,7 +18,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the proof of one login with the credentials of an account. */
-record PasswordCheck(String user, InetAddress address, PasswordProof proof, DigestCache digests) {
+record PasswordCheck(
+        String user, InetAddress address, PasswordProof proof, DigestCache digests, CredentialVault vault) {
     /**
      * Returns nothing if the proof is valid, or else what is needed to decide that. Throws if it is invalid. An unknown
      * user, whose {@code account} is null, goes through the same exchange as one with a wrong password.
@@ -45,9 +48,51 @@ record PasswordCheck(String user, InetAddress address, PasswordProof proof, Dige
         return Optional.of(nextStep);
     }
 
-    private Optional<Login.Result> checkCredential(@Nullable Credential credential) {
-        if (credential == null || credential.encrypted() != null) {
-            return checkEncryptedDigests(credential == null ? null : credential.encrypted());
+    private Optional<Login.Result> checkCredential(@Nullable Credential stored) {
+        if (stored == null) {
+            return checkEncryptedDigests(null);
+        }
+        Credential credential = vault.openCredential(stored).orElse(null);
+        if (credential == null) {
+            return Optional.of(findRecoveryStep(stored));
+        }
+        byte[] password = proof.password();
+        return (password == null ? this : answerChallenges(credential, new String(password, UTF_8)))
+                .checkOpenCredential(credential);
+    }
+
+    /** Only the password itself can be checked against a credential that was sealed under another key. */
+    private Login.Result findRecoveryStep(Credential stored) {
+        byte[] password = proof.password();
+        if (password != null) {
+            DigestCache.Task recovery = vault.createRecovery(stored, new String(password, UTF_8));
+            // Another login may have recovered the credential since it was opened.
+            if (!recovery.isDecided() || vault.openCredential(stored).isPresent()) {
+                return new Login.Pending(recovery);
+            }
+        } else if (!usesPlugin(CACHING_SHA2_PASSWORD)) {
+            return new Login.PluginMismatch(CACHING_SHA2_PASSWORD.getPluginName());
+        } else if (!proof.isEmpty()) {
+            return new Login.PasswordRequest();
+        }
+        throw createAccessError();
+    }
+
+    /** Returns the check of a client that has answered every challenge of {@code credential} with {@code password}. */
+    private PasswordCheck answerChallenges(Credential credential, String password) {
+        AuthenticationPlugin plugin = credential.plugin();
+        EncryptedDigests encrypted = credential.encrypted();
+        var answers = new PasswordProof(
+                plugin.getPluginName(),
+                proof.nonce(),
+                plugin.computeResponse(password, proof.nonce()),
+                encrypted == null ? null : CACHING_SHA2_PASSWORD.computeResponse(password, encrypted.nonce()));
+        return new PasswordCheck(user, address, answers, digests, vault);
+    }
+
+    private Optional<Login.Result> checkOpenCredential(Credential credential) {
+        if (credential.encrypted() != null) {
+            return checkEncryptedDigests(credential.encrypted());
         }
         AuthenticationPlugin plugin = credential.plugin();
         if (!credential.hasPassword() && proof.isEmpty()) {
@@ -76,7 +121,7 @@ record PasswordCheck(String user, InetAddress address, PasswordProof proof, Dige
         if (encrypted != null && keyResponse != null) {
             var attempt = new DigestCache.Attempt(encrypted, keyResponse);
             if (!digests.isDecided(attempt)) {
-                return Optional.of(new Login.Pending(attempt));
+                return Optional.of(new Login.Pending(digests.createDecryption(attempt)));
             }
         }
         AuthenticationPlugin plugin =

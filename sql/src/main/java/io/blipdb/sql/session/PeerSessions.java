@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -52,6 +53,7 @@ final class PeerSessions implements AutoCloseable {
             Message message,
             Set<Integer> silentNodeIds,
             ConcurrentMap<Long, CompletableFuture<Optional<KillOutcome>>> localOutcomes,
+            AtomicBoolean hasDeparted,
             CompletableFuture<KillOutcome> outcome) {}
 
     private final SessionRegistry sessions;
@@ -99,6 +101,7 @@ final class PeerSessions implements AutoCloseable {
                 new Message(requestId, request, null, List.of()),
                 Sets.newConcurrentHashSet(listNodeIds()),
                 new ConcurrentHashMap<>(),
+                new AtomicBoolean(),
                 new CompletableFuture<>());
         pendingKills.put(requestId, kill);
         kill.outcome().whenComplete((_, _) -> pendingKills.remove(requestId));
@@ -120,9 +123,11 @@ final class PeerSessions implements AutoCloseable {
         if (!request.isNotice() && sessions.isAwaitingMove(request, target)) {
             return createAnswer(null);
         }
+        if (target == null && !request.isNotice()) {
+            return createAnswer(sessions.hasDeparted(request) ? KillOutcome.DEPARTED : KillOutcome.NOT_FOUND);
+        }
         if (request.isNotice() || target == null || !target.getMigration().isRouted()) {
-            return createAnswer(
-                    target == null && !request.isNotice() ? KillOutcome.NOT_FOUND : sessions.killSession(request));
+            return createAnswer(sessions.killSession(request));
         }
         if (request.queryOnly() && SessionRegistry.isPermitted(request, target)) {
             target.getMigration().getKillHistory().addRequestId(requestId);
@@ -172,7 +177,7 @@ final class PeerSessions implements AutoCloseable {
             answerHandler.accept(null);
         }
         answer.thenAccept(outcome -> {
-            if (outcome.orElse(KillOutcome.NOT_FOUND) == KillOutcome.NOT_FOUND) {
+            if (outcome.filter(PeerSessions::isFound).isEmpty()) {
                 outcomes.remove(message.requestId(), answer);
             }
             answerHandler.accept(outcome.orElse(null));
@@ -204,13 +209,19 @@ final class PeerSessions implements AutoCloseable {
         completeIfAnswered(kill);
     }
 
+    private static boolean isFound(KillOutcome outcome) {
+        return outcome == KillOutcome.KILLED || outcome == KillOutcome.DENIED;
+    }
+
     private static void recordAnswer(PendingKill kill, int nodeId, @Nullable KillOutcome outcome) {
         if (outcome == null) {
             kill.silentNodeIds().add(nodeId);
             return;
         }
-        if (outcome != KillOutcome.NOT_FOUND && !isNotice(kill)) {
+        if (isFound(outcome) && !isNotice(kill)) {
             kill.outcome().complete(outcome);
+        } else if (outcome == KillOutcome.DEPARTED) {
+            kill.hasDeparted().set(true);
         }
         kill.silentNodeIds().remove(nodeId);
         completeIfAnswered(kill);
@@ -218,7 +229,7 @@ final class PeerSessions implements AutoCloseable {
 
     private static void completeIfAnswered(PendingKill kill) {
         if (kill.silentNodeIds().isEmpty()) {
-            kill.outcome().complete(KillOutcome.NOT_FOUND);
+            kill.outcome().complete(kill.hasDeparted().get() ? KillOutcome.DEPARTED : KillOutcome.NOT_FOUND);
         }
     }
 

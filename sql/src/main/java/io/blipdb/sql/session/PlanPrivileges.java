@@ -4,6 +4,8 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -20,7 +22,7 @@ final class PlanPrivileges {
         checkInCatalog(plan, session, latestCatalog);
         if (transaction != null
                 && plan.catalogVersion() < latestCatalog.getVersion()
-                && readsChangedObject(plan, session, latestCatalog)) {
+                && hasChanged(plan.descriptorKeys(), session, plan.catalogVersion(), latestCatalog.getVersion())) {
             // Grants refer to names. One that is newer than the snapshot may be meant only for the new definition.
             Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
             try {
@@ -28,6 +30,20 @@ final class PlanPrivileges {
             } catch (SqlException denial) {
                 throw new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(denial);
             }
+        }
+    }
+
+    /** The same check for a statement of {@code account} that shows the definition of {@code name} in {@code snapshotCatalog}. */
+    static void checkDefinitionAccess(Session session, Account account, Catalog snapshotCatalog, QualifiedName name) {
+        long latestVersion = session.getEngine().getTransactionManager().getLocalCatalogVersion();
+        if (snapshotCatalog.getVersion() < latestVersion
+                && !session.getAccount(snapshotCatalog).grants().containsAll(account.grants())
+                && hasChanged(
+                        List.of(CatalogKeys.encodeTableKey(name), CatalogKeys.encodeViewKey(name)),
+                        session,
+                        snapshotCatalog.getVersion(),
+                        latestVersion)) {
+            throw new SqlException(ErrorCode.TABLE_DEF_CHANGED);
         }
     }
 
@@ -39,12 +55,11 @@ final class PlanPrivileges {
         }
     }
 
-    private static boolean readsChangedObject(Plan plan, Session session, Catalog latestCatalog) {
-        List<byte[]> changedKeys = session.getEngine()
-                .getTransactionManager()
-                .findChangedCatalogKeys(plan.catalogVersion(), latestCatalog.getVersion());
+    private static boolean hasChanged(List<byte[]> descriptorKeys, Session session, long fromVersion, long toVersion) {
+        List<byte[]> changedKeys =
+                session.getEngine().getTransactionManager().findChangedCatalogKeys(fromVersion, toVersion);
         return changedKeys == null
-                || plan.descriptorKeys().stream()
+                || descriptorKeys.stream()
                         .anyMatch(key -> changedKeys.stream().anyMatch(changedKey -> Arrays.equals(key, changedKey)));
     }
 }

@@ -166,7 +166,7 @@ public final class SessionMigration {
     /** Closes a session that may continue on another node without its transaction, and keeps only its named locks. */
     public void closeForResumption() {
         userLocks.prepareMove();
-        engine.getSessions().recordDeparture(session.getId());
+        engine.getSessions().recordDeparture(session.getId(), session.getUserName());
         session.close();
     }
 

@@ -41,7 +41,9 @@ final class SessionRegistry {
     enum KillOutcome {
         NOT_FOUND,
         DENIED,
-        KILLED
+        KILLED,
+        /** The routed connection has left the answering node, and its router may yet resume it. */
+        DEPARTED
     }
 
     private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
@@ -59,6 +61,12 @@ final class SessionRegistry {
     /** The routed connections that have just left this node, and may not have reached their next one. */
     private final Cache<Long, Boolean> departedIds = Caffeine.newBuilder()
             .expireAfterWrite(DEPARTURE_RETENTION)
+            .maximumSize(MAX_KILLED_ID_COUNT)
+            .build();
+
+    /** The users of the routed connections that have left this node. A silent router resumes its sessions when it returns. */
+    private final Cache<Long, String> departedUsersById = Caffeine.newBuilder()
+            .expireAfterWrite(KILL_RETENTION)
             .maximumSize(MAX_KILLED_ID_COUNT)
             .build();
 
@@ -157,7 +165,14 @@ final class SessionRegistry {
         return sessions.values();
     }
 
-    void recordDeparture(long id) {
+    /** Returns whether {@code request} is permitted to close a connection that has left this node. */
+    boolean hasDeparted(KillRequest request) {
+        String userName = departedUsersById.getIfPresent(request.connectionId());
+        return userName != null && !request.queryOnly() && (request.hasSuper() || userName.equals(request.userName()));
+    }
+
+    void recordDeparture(long id, String userName) {
+        departedUsersById.put(id, userName);
         ids.reserveId(id);
         departedIds.put(id, true);
     }

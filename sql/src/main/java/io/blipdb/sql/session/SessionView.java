@@ -6,6 +6,8 @@ import com.google.common.hash.Hashing;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.SequenceAccess;
@@ -21,6 +23,7 @@ import io.blipdb.sql.type.TypedValue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -194,6 +197,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
+    public void checkDefinitionAccess(Catalog catalog, QualifiedName name) {
+        PlanPrivileges.checkDefinitionAccess(session, getAccount(), catalog, name);
+    }
+
+    @Override
     public Map<String, String> getSystemVariables(boolean global) {
         Map<String, String> values = getVariables(global).listValues();
         values.putAll(session.getEngine().getBinaryLog().listGtidVariables());
@@ -232,7 +240,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     @Override
     public List<SessionMetadata.Connection> getConnections() {
         boolean seesOthers = !context.isAccountDropped();
-        return session.getEngine().getSessions().getAll().stream()
+        return listSessions().stream()
                 .filter(other -> seesOthers || other.equals(session))
                 .map(other -> other.describeConnection(session.getLogins().isConfirmed()))
                 .sorted(Comparator.comparingLong(SessionMetadata.Connection::id))
@@ -241,7 +249,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public List<OpenTransaction> getOpenTransactions() {
-        return session.getEngine().getSessions().getAll().stream()
+        return listSessions().stream()
                 .map(other -> other.describeTransaction(session.getLogins().isConfirmed()))
                 .filter(Objects::nonNull)
                 .toList();
@@ -251,6 +259,13 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public List<DigestSummary> getDigestSummaries() {
         context.confirmLogin();
         return session.getEngine().getStatementDigests().listSummaries();
+    }
+
+    private Collection<Session> listSessions() {
+        if (session.getLogins().mayBeOutdated()) {
+            throw Failures.createNotPrimaryError();
+        }
+        return session.getEngine().getSessions().getAll();
     }
 
     private SystemVariables getVariables(boolean global) {

@@ -4,6 +4,7 @@ import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
@@ -45,6 +46,7 @@ public final class SqlEngine implements AutoCloseable {
     private final TransactionManager transactionManager;
     private final Supplier<Map<String, String>> nodeStatus;
     private final LocalCatalog localCatalog;
+    private final ViewLease viewLease;
     private final CatalogService catalogService;
     private final PlanCache planCache;
     private final AutoIncrementAllocator autoIncrementAllocator;
@@ -53,6 +55,7 @@ public final class SqlEngine implements AutoCloseable {
     private final WorkerPool workers;
     private final SpillDirectory spillDirectory;
     private final DigestCache digests = new DigestCache();
+    private final CredentialVault credentialVault;
     private final DigestTable statementDigests = new DigestTable();
     private final SessionRegistry sessions;
     private final PeerSessions peerSessions;
@@ -88,12 +91,14 @@ public final class SqlEngine implements AutoCloseable {
         clusterVariables = new GlobalVariables(catalogTransactions, binaryLog);
         globalVariables = clusterVariables.getValues();
         localCatalog = new LocalCatalog(transactionManager, catalogCache, clusterVariables);
+        viewLease = new ViewLease(transactionManager, localCatalog);
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger(), transactionManager::isPrimary);
         Path idPath = options.connectionIdFile();
         connectionIdFile =
                 idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
-        catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
+        credentialVault = new CredentialVault(options.credentialCipher());
+        catalogService = new CatalogService(transactionManager, catalogCache, credentialVault, this::getStatementCount);
         workers = new WorkerPool(options.workerThreadCount());
         passwordCipher = options.passwordCipher();
         planCache = new PlanCache(new StatementPlanner(
@@ -127,6 +132,12 @@ public final class SqlEngine implements AutoCloseable {
     /** Publishes {@code session} to KILL and the process list, whose threads call its client from then on. */
     public void registerSession(Session session) {
         sessions.register(session);
+    }
+
+    /** Starts the periodic work that sends messages in real time. A simulation does not call it. */
+    public void startBackgroundTasks() {
+        viewLease.startRenewals();
+        catalogService.startCredentialSealing();
     }
 
     /** Lets this node take its turn at following an external source. Close the result before the engine. */
@@ -203,6 +214,7 @@ public final class SqlEngine implements AutoCloseable {
     /** Stops the engine's threads. Close the sessions first and the transaction manager afterwards. */
     @Override
     public void close() {
+        viewLease.close();
         binaryLog.close();
         catalogService.close();
         peerSessions.close();
@@ -241,6 +253,14 @@ public final class SqlEngine implements AutoCloseable {
 
     TransactionManager getTransactionManager() {
         return transactionManager;
+    }
+
+    ViewLease getViewLease() {
+        return viewLease;
+    }
+
+    CredentialVault getCredentialVault() {
+        return credentialVault;
     }
 
     DigestCache getDigests() {

@@ -1,8 +1,10 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.SecretCipher;
 import io.blipdb.sql.follower.PasswordCipher;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerThreadCount how many long or disk-bound statements run at once; waiting ones do not count
  * @param slowQueryThreshold the initial {@code long_query_time}
  * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
+ * @param credentialCipher seals the credentials of accounts
  * @param passwordCipher encrypts the password of a replication source
  * @param connectionIdFile keeps the connection ids of moved sessions from being allocated after a restart
  */
@@ -21,9 +24,12 @@ public record SqlEngineOptions(
         int workerThreadCount,
         Duration slowQueryThreshold,
         Path spillDirectory,
+        SecretCipher credentialCipher,
         PasswordCipher passwordCipher,
         @Nullable Path connectionIdFile) {
-    /** For an engine that follows no source with a password, and is not restarted. */
+    private static final String PROCESS_KEY = UUID.randomUUID().toString();
+
+    /** For an engine whose cluster and data do not outlast this process. */
     public SqlEngineOptions(
             String nodeName,
             String rootPassword,
@@ -36,7 +42,8 @@ public record SqlEngineOptions(
                 workerThreadCount,
                 slowQueryThreshold,
                 spillDirectory,
-                PasswordCipher.WITHOUT_KEY,
+                new SecretCipher(PROCESS_KEY),
+                new PasswordCipher(() -> PROCESS_KEY),
                 null);
     }
 

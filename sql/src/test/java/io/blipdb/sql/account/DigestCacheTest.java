@@ -55,7 +55,8 @@ class DigestCacheTest {
 
     @Test
     void cancelledAttemptIsNotDecrypted() {
-        cache.startDecryption(createAttempt("withdrawn"), GUESSER).cancel(false);
+        cache.startTask(cache.createDecryption(createAttempt("withdrawn")), GUESSER)
+                .cancel(false);
         awaitAttempt("wrong", GUESSER);
 
         assertThat(cache.isDecided(createAttempt("wrong"))).isTrue();
@@ -69,7 +70,8 @@ class DigestCacheTest {
     }
 
     private CompletableFuture<?> startAttempt(String password, InetAddress address) {
-        return cache.startDecryption(createAttempt(password), address).thenRun(() -> decidedPasswords.add(password));
+        return cache.startTask(cache.createDecryption(createAttempt(password)), address)
+                .thenRun(() -> decidedPasswords.add(password));
     }
 
     private static DigestCache.Attempt createAttempt(String password) {

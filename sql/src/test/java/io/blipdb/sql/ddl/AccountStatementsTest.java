@@ -4,19 +4,23 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.EncryptedDigests;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class AccountStatementsTest {
     private final TestDatabase database = new TestDatabase();
@@ -168,8 +172,42 @@ class AccountStatementsTest {
         root.execute("ALTER USER root IDENTIFIED BY 'same'");
 
         assertThat(first.digest()).isEmpty();
-        assertThat(getRootCredential(cache).encrypted().ciphertexts())
-                .doesNotContainAnyElementsOf(first.encrypted().ciphertexts());
+        assertThat(first.encrypted().ciphertexts()).isEmpty();
+        Credential second = getRootCredential(cache);
+        assertThat(second.encrypted().salt()).isNotEqualTo(first.encrypted().salt());
+        assertThat(second.sealed().ciphertext()).isNotEqualTo(first.sealed().ciphertext());
+        assertThat(second.sealed().hash()).isNotEqualTo(first.sealed().hash());
+    }
+
+    @Test
+    @Timeout(60)
+    void credentialsOfEarlierReleasesAreSealedWithoutTheirPasswords() throws InterruptedException {
+        CatalogCache cache = new CatalogCache(database.getTransactionManager(), Credential.NO_PASSWORD);
+        var name = new AccountName("clerk", "%");
+        Credential current = Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, "clerk", "new");
+        new CatalogTransactions(database.getTransactionManager(), cache).executeEdit(editor -> {
+            editor.putAccount(
+                    editor.findAccount(name).withCredentials(current, current.createSuccessor("clerk", "old")));
+            return true;
+        });
+
+        database.getEngine().startBackgroundTasks();
+        while (cache.getLocalCatalog()
+                        .getAccounts()
+                        .findAccount(name)
+                        .credential()
+                        .sealed()
+                == null) {
+            Thread.sleep(10);
+        }
+
+        Account account = cache.getLocalCatalog().getAccounts().findAccount(name);
+        assertThat(List.of(account.credential(), account.retainedCredential()))
+                .allMatch(credential -> credential.encrypted().ciphertexts().isEmpty());
+        for (String password : List.of("new", "old")) {
+            assertThat(database.connect("clerk", password, null).queryRow("SELECT CURRENT_USER()"))
+                    .isEqualTo("clerk@%");
+        }
     }
 
     @Test

@@ -44,7 +44,7 @@ class PeerSessionsTest {
 
     @Test
     void nodeReportsThatItsAnswerIsPendingDuringAMove() {
-        sessions.recordDeparture(CONNECTION_ID);
+        sessions.recordDeparture(CONNECTION_ID, "clerk");
 
         messenger.receiveMessage(1, new Message(5, REQUEST, null, List.of()));
 

@@ -52,6 +52,23 @@ class SnapshotPrivilegeTest {
         assertThat(app.getErrorNumber("SELECT * FROM " + table)).isEqualTo(expectedError);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE card DROP number; GRANT SELECT ON card TO app | SHOW CREATE TABLE card | 1412
+            ALTER TABLE card DROP number; GRANT SELECT ON card TO app | SHOW COLUMNS FROM card | 1412
+            ALTER TABLE card DROP number; GRANT SELECT ON card TO app | SELECT * FROM information_schema.columns | 1412
+            ALTER VIEW report AS SELECT 1; GRANT SHOW VIEW ON report TO app | SHOW CREATE VIEW report | 1412
+            ALTER VIEW report AS SELECT 1; GRANT SHOW VIEW ON report TO app | SELECT * FROM information_schema.views | 1412
+            GRANT SELECT ON card TO app | SHOW CREATE TABLE card | 0
+            ALTER TABLE event ADD note INT | SHOW CREATE TABLE event | 0
+            ALTER TABLE card DROP number; GRANT SELECT ON sanitized TO app | SELECT * FROM information_schema.columns | 0
+            """)
+    void newGrantShowsNoEarlierDefinition(String change, String statement, int expectedError) {
+        root.execute(change);
+
+        assertThat(app.getErrorNumber(statement)).isEqualTo(expectedError);
+    }
+
     @Test
     void writeThroughAViewNeedsTheCurrentPrivilegeOfItsDefiner() {
         root.execute("GRANT DELETE ON card TO owner; GRANT DELETE ON report TO app");

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import java.sql.DriverManager;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,16 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The first login of an account on a node takes a second challenge, whose answer decrypts the stored digest. */
 @ExtendWith(SharedCluster.class)
 class FirstLoginTest {
-    private static final String PYTHON_SCRIPT = """
-            import pymysql, sys
-            pymysql.connect(host="127.0.0.1", port=int(sys.argv[1]), user=sys.argv[2], password=sys.argv[3])
-            """;
-    private static final String NODE_SCRIPT = """
-            const [port, user, password] = process.argv.slice(1);
-            require('mysql2/promise').createConnection({ host: '127.0.0.1', port, user, password })
-              .then(connection => connection.changeUser({ user, password }).then(() => connection.end()));
-            """;
-
     private final ClientDatabase database;
 
     FirstLoginTest(ClientDatabase database) {
@@ -32,7 +23,7 @@ class FirstLoginTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"jdbc:mysql", "jdbc:mariadb", "mysql", "mariadb", "pymysql", "mysql2", "sysbench"})
+    @ValueSource(strings = {"jdbc:mysql", "jdbc:mariadb", "mysql", "mariadb", "pymysql", "mysql2", "php", "sysbench"})
     void driverWithDefaultOptionsNeedsOnlyTheRightPassword(String driver) throws Exception {
         String user = database.getName();
         database.execute("CREATE USER %s IDENTIFIED BY 'secret'; GRANT ALL ON %<s.* TO %<s".formatted(user));
@@ -66,6 +57,14 @@ class FirstLoginTest {
         }
     }
 
+    /** PHP would compress its requests although the server has not offered that, and both sides would wait. */
+    @Test
+    void phpClientThatInsistsOnCompressionIsRefused() {
+        assertThatThrownBy(() -> DriverLogins.logInWithPhp(
+                        database.getPort(0), "root", database.getPassword(), Capabilities.COMPRESS))
+                .hasMessageContaining("connect without MYSQLI_CLIENT_COMPRESS");
+    }
+
     private void logInWithNativePlugin(String program, String password) throws Exception {
         ClientPrograms.runClient(
                 program,
@@ -79,20 +78,6 @@ class FirstLoginTest {
     private void logIn(String driver, String user, String password) throws Exception {
         int port = database.getPort(0);
         switch (driver) {
-            case "mysql", "mariadb" ->
-                ClientPrograms.runClient(
-                        driver, database, "--user=" + user, "--password=" + password, "--execute=DO 1");
-            case "pymysql" -> SystemCommands.runCommand("/usr/bin/python3", "-c", PYTHON_SCRIPT, port, user, password);
-            case "mysql2" ->
-                SystemCommands.runCommand(
-                        "env",
-                        "NODE_PATH=" + ClientPrograms.TOOLS_DIRECTORY.resolve("node/node_modules"),
-                        "node",
-                        "-e",
-                        NODE_SCRIPT,
-                        port,
-                        user,
-                        password);
             case "sysbench" ->
                 SystemCommands.runCommand(
                         "sysbench",
@@ -103,9 +88,7 @@ class FirstLoginTest {
                         "--mysql-password=" + password,
                         "--mysql-db=" + database.getName(),
                         "cleanup");
-            default ->
-                DriverManager.getConnection(driver + "://127.0.0.1:" + port, user, password)
-                        .close();
+            default -> DriverLogins.logIn(driver, port, user, password);
         }
     }
 }

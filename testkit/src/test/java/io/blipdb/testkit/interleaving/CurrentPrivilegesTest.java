@@ -113,18 +113,21 @@ class CurrentPrivilegesTest {
     void statementsWithoutTablesDoNotWait() {
         execute(clerk, "BEGIN", "SELECT * FROM d.other");
         Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
-        execute(administrator, "REVOKE SELECT ON d.* FROM clerk");
+        var _ = cluster.submitUntilCatalogChanges(administrator, 1, "REVOKE SELECT ON d.* FROM clerk");
         execute(clerk, "SELECT 1", "SET @a = 1", "SHOW STATUS", "SHOW VARIABLES", "SHOW PROCESSLIST", "COMMIT");
         resume.run();
     }
 
-    /** Starts {@code request} once {@code change} is acknowledged, but before the session's node has applied it. */
+    /** Starts {@code request} once {@code change} has committed, but before the session's node has applied it. */
     private <T> T awaitAfterChange(String change, Supplier<CompletableFuture<T>> request) {
         Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
-        execute(administrator, change);
+        CompletableFuture<Response> acknowledgement = cluster.submitUntilCatalogChanges(administrator, 1, change);
         CompletableFuture<T> outcome = request.get();
         cluster.runUntil(outcome::isDone, Duration.ofMillis(10));
         resume.run();
+        assertThat(cluster.awaitResult(acknowledgement).errorNumber())
+                .as(change)
+                .isZero();
         return cluster.awaitResult(outcome);
     }
 

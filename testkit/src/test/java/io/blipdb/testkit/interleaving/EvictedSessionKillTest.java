@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,10 +14,8 @@ class EvictedSessionKillTest {
     @AutoClose
     private final SqlCluster cluster = new SqlCluster(1);
 
-    /** Any error but 1094 is a correct answer, since it does not claim that the session has ended. */
     @Test
-    @ExpectedFailure(issue = "kill_misses_evicted_session", message = "the sales after KILL.*Expecting empty but was")
-    void sessionThatKillReportsAsEndedCommitsNothing() {
+    void killFailsUntilTheNodeOfItsSessionHasRejoined() {
         SimulatedConnection administrator = cluster.openConnection(0);
         SimulatedConnection target = cluster.openConnection(2);
         cluster.executeScript(target, """
@@ -36,13 +33,14 @@ class EvictedSessionKillTest {
                 .errorNumber();
         rejoin.run();
 
-        if (killErrorNumber == 0 || killErrorNumber == UNKNOWN_THREAD) {
-            var _ = cluster.awaitResult(target.submitStatement("INSERT INTO shop.sale VALUES (1)"));
-            var _ = cluster.awaitResult(target.submitStatement("COMMIT"));
-        }
-        assertThat(cluster.executeStatement(administrator, "SELECT id FROM shop.sale")
-                        .listKeys())
-                .as("the sales after KILL returned error %s", killErrorNumber)
-                .isEmpty();
+        assertThat(killErrorNumber)
+                .as("the error, which must not claim that the session has ended")
+                .isEqualTo(1047);
+        cluster.executeStatement(administrator, "KILL " + targetId);
+        assertThat(cluster.waitUntil(() -> cluster.awaitResult(administrator.submitStatement("KILL " + targetId))
+                                .errorNumber()
+                        == UNKNOWN_THREAD))
+                .as("the session has ended")
+                .isTrue();
     }
 }

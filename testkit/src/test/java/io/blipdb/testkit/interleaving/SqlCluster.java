@@ -132,6 +132,15 @@ final class SqlCluster implements AutoCloseable {
         return awaitResult(connection.submitStatement(sql)).errorNumber();
     }
 
+    /** Submits {@code sql}, and runs until it has changed the catalog of node {@code nodeId}. Returns the future response. */
+    CompletableFuture<Response> submitUntilCatalogChanges(SimulatedConnection connection, int nodeId, String sql) {
+        TransactionManager manager = getTransactionManager(nodeId);
+        long catalogVersion = manager.getLocalCatalogVersion();
+        CompletableFuture<Response> response = connection.submitStatement(sql);
+        checkState(waitUntil(() -> manager.getLocalCatalogVersion() > catalogVersion), "%s did not commit", sql);
+        return response;
+    }
+
     <T> T awaitResult(CompletableFuture<T> future) {
         checkState(waitUntil(future::isDone), "No response within %s: %s", TIMEOUT, cluster);
         return future.join();

@@ -265,6 +265,27 @@ class LockHolderMoveTest {
                 .containsExactly("0");
     }
 
+    /** The node closes a channel that has been silent for 120 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 125})
+    void killEndsASessionThatHasLostItsRowLocksDuringAPauseOfTheRouter(int delaySeconds) {
+        String connectionId =
+                router.executeRequest(holder, "SELECT CONNECTION_ID()").getFirst();
+        beginTransaction(LOCK_QUERY);
+        Runnable resume = router.pause();
+        var otherRouter = new ScriptedRouter("other", cluster);
+        SimulatedClient waiter = otherRouter.openClient();
+        otherRouter.executeRequest(waiter, "USE shop; " + LOCK_QUERY);
+        cluster.runFor(Duration.ofSeconds(delaySeconds));
+
+        assertThat(otherRouter.tryRequest(waiter, "KILL " + connectionId).errorNumber())
+                .isIn(0, 1094);
+        resume.run();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(holder.isClosed()).as("the killed connection is closed").isTrue();
+    }
+
     @Test
     void namedLockOutlastsTheLossOfRowLocksDuringAPauseOfTheRouter() throws InterruptedException {
         beginTransaction("DO GET_LOCK('job', 0)", LOCK_QUERY);

@@ -96,6 +96,10 @@ final class SimulatedClient implements ClientLink {
         router.getThread().execute(() -> requireNonNull(session).onClientClosed());
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     @Override
     public InetSocketAddress getAddress() {
         return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);

@@ -1,0 +1,64 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.replication.TransactionManager;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Tells whether the other members still have this node in their view, without waiting. An account statement waits for every
+ * member of the view, so such a node has applied all that have returned. Thread-safe.
+ *
+ * <p>A quorum that answered a read barrier cannot evict the node until the eviction timeout after the barrier's start. Being
+ * primary proves less, because the group's timers do not count a pause of the process.
+ */
+final class ViewLease implements AutoCloseable {
+    private static final int RENEWALS_PER_TIMEOUT = 20;
+
+    /** Leaves a margin for the clocks of different machines, and outlasts a blip of 8 s at the default timeout. */
+    private static final int DURATION_PERCENT_OF_TIMEOUT = 90;
+
+    private final TransactionManager transactionManager;
+    private final LocalCatalog catalog;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("view-lease").daemon().factory());
+    private final AtomicBoolean isRenewing = new AtomicBoolean();
+    private volatile boolean isStarted;
+    private volatile long expiryNanos = System.nanoTime();
+
+    ViewLease(TransactionManager transactionManager, LocalCatalog catalog) {
+        this.transactionManager = transactionManager;
+        this.catalog = catalog;
+    }
+
+    /** A simulation, whose time is virtual, does not call it. Its lease lasts while the node is primary. */
+    void startRenewals() {
+        isStarted = true;
+        long intervalNanos = transactionManager.getEvictionTimeout().toNanos() / RENEWALS_PER_TIMEOUT;
+        timer.scheduleWithFixedDelay(this::renewLease, 0, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    boolean isValid() {
+        return transactionManager.isPrimary() && (!isStarted || System.nanoTime() - expiryNanos < 0);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private void renewLease() {
+        if (!transactionManager.isPrimary() || !isRenewing.compareAndSet(false, true)) {
+            return;
+        }
+        long newExpiryNanos = System.nanoTime()
+                + transactionManager.getEvictionTimeout().toNanos() / 100 * DURATION_PERCENT_OF_TIMEOUT;
+        catalog.refresh(Runnable::run).whenComplete((_, failure) -> {
+            if (failure == null) {
+                expiryNanos = newExpiryNanos;
+            }
+            isRenewing.set(false);
+        });
+    }
+}
