@@ -11,3 +11,8 @@
 **Tests.** `MariaDbMigrationCheckTest.onlyDefinitionsThatDifferAreReported`; for the open case, `MigrationKnownIssuesTest.viewWithAnotherResultIsReported`.
 
 **Cost.** None is known. Speed was not measured separately; see [the cost of all fixes](cost-of-fixes.md).
+
+## Closed
+
+The list of trusted functions could not see operators or conversions. Now every view is reported unless it only selects columns and literals. That includes a join on two integers:
+telling it from a comparison that converts would need the types of derived columns, and a needless finding changes no exit code. Tests: `ReportedDifferencesTest` and `MariaDbMigrationCheckTest`.

@@ -11,3 +11,8 @@ schema tools that tell an expression default from a literal by that word. Recogn
 `mysqldump` and `mariadb-dump` keep these columns.
 
 **Test.** `MigrationKnownIssuesTest.mydumperKeepsAColumnThatDefaultsToTheCurrentTime`.
+
+## Closed
+
+The defect is mydumper's. `ReportedDifferencesTest.columnThatMydumperOmitsAsOnMySqlIsReported` dumps one table from MariaDB, which keeps the column, and from MySQL 8.4 and BlipDB, which both lose it.
+A backup job that comes from MariaDB would break silently, so `migrate check` reports each such column.

@@ -1,10 +1,10 @@
 package io.blipdb.server.migration;
 
+import java.util.regex.Matcher;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.ImmutableSet;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -24,16 +24,11 @@ final class MariaDbDifferences {
             Pattern.compile("(GENERATED ALWAYS AS|DEFAULT|CHECK) .*\\bjson_(object|array\\w*|set|insert|replace)\\("),
             "in a generated column, default or check, JSON_OBJECT, JSON_SET and similar functions nest a JSON column as a string");
 
-    private static final Pattern VIEW_DEFINITION = Pattern.compile("CREATE ALGORITHM=");
+    private static final Pattern VIEW_HEADER = Pattern.compile("(?s)CREATE ALGORITHM=.*? VIEW [. ]*(\\(,*\\) *)?AS ");
+    private static final Pattern WORD_OR_OPERATOR = Pattern.compile("\\w+|[^\\w\\s.,()]+");
 
-    /** Excludes the name of a common table expression, which precedes the list of its columns. */
-    private static final Pattern OPERATION_NAME = Pattern.compile("\\b(\\w+(?=\\()(?!\\(,*\\) as \\()|regexp\\b)");
-
-    /** The functions without a known difference, and the keywords that MariaDB prints directly before a parenthesis. */
-    private static final ImmutableSet<String> COMMON_OPERATIONS = ImmutableSet.copyOf("""
-            count sum avg min max row_number rank dense_rank if ifnull coalesce nullif abs
-            concat concat_ws left right substr trim ltrim rtrim replace lcase ucase octet_length char_length
-            year month dayofmonth curdate current_timestamp exists on""".split("\\s"));
+    /** The tokens that neither compute, convert nor compare a value. */
+    private static final Pattern PROJECTION_TOKEN = Pattern.compile("select|from|with|as|join|limit|null|\\d+");
 
     private MariaDbDifferences() {}
 
@@ -47,18 +42,20 @@ final class MariaDbDifferences {
     }
 
     private static @Nullable String findViewDifference(String unquotedText) {
-        if (!VIEW_DEFINITION.matcher(unquotedText).lookingAt()) {
+        Matcher header = VIEW_HEADER.matcher(unquotedText);
+        if (!header.lookingAt()) {
             return null;
         }
-        String names = OPERATION_NAME
-                .matcher(unquotedText)
+        String operations = WORD_OR_OPERATOR
+                .matcher(unquotedText.substring(header.end()))
                 .results()
                 .map(match -> Ascii.toLowerCase(match.group()))
-                .filter(name -> !COMMON_OPERATIONS.contains(name))
+                .filter(PROJECTION_TOKEN.asMatchPredicate().negate())
                 .distinct()
-                .collect(joining(", "));
-        return names.isEmpty()
+                .collect(joining(" "));
+        return operations.isEmpty()
                 ? null
-                : "it uses " + names + ", which can return other values than in MariaDB; compare its results";
+                : "it computes or compares values (" + operations
+                        + "), which can give other results than in MariaDB; compare its results";
     }
 }

@@ -26,6 +26,9 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
     private static final String PRIVILEGE_QUERY = """
             SELECT privilege_type FROM information_schema.user_privileges
             WHERE REPLACE(grantee, '''', '') = CURRENT_USER() AND privilege_type IN ('SELECT', 'TRIGGER', 'EVENT')""";
+    private static final String EXPRESSION_DEFAULT_QUERY = """
+            SELECT column_name FROM information_schema.columns
+            WHERE table_schema = ? AND table_name = ? AND extra LIKE '%DEFAULT_GENERATED%' ORDER BY ordinal_position""";
     private static final ImmutableSet<String> SYSTEM_USERS = ImmutableSet.of(
             "root", "mysql", "mariadb.sys", "mysql.infoschema", "mysql.session", "mysql.sys", "debian-sys-maint");
 
@@ -68,6 +71,7 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
                         views.add(new Definition(subject, database, sql));
                     } else if (loadStatement(subject, sql) && kind.equals("TABLE")) {
                         tables.add(new LoadedTable(database, object.getLast()));
+                        reportExpressionDefaults(subject, tables.getLast());
                     }
                 }
             }
@@ -77,10 +81,28 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
     }
 
     private void reportMariaDbDifferences(String subject, String definition) throws SQLException {
-        if (source.getMetaData().getDatabaseProductVersion().contains("MariaDB")) {
+        if (isSourceMariaDb()) {
             MariaDbDifferences.listDifferences(definition)
                     .forEach(message -> findings.accept(new Finding(Severity.DIFFERS, subject, message)));
         }
+    }
+
+    /** A backup job that works on MariaDB would lose these columns without an error. */
+    private void reportExpressionDefaults(String subject, LoadedTable table) throws SQLException {
+        if (!isSourceMariaDb()) {
+            return;
+        }
+        for (List<String> column : queryRows(target, EXPRESSION_DEFAULT_QUERY, table.database(), table.name())) {
+            findings.accept(new Finding(
+                    Severity.DIFFERS,
+                    subject,
+                    "mydumper 0.10 omits column %s from a dump of BlipDB, as of MySQL 8, because its default is an expression; use mysqldump or mariadb-dump"
+                            .formatted(quoteIdentifier(column.getFirst()))));
+        }
+    }
+
+    private boolean isSourceMariaDb() throws SQLException {
+        return source.getMetaData().getDatabaseProductVersion().contains("MariaDB");
     }
 
     void loadAccounts() throws SQLException {

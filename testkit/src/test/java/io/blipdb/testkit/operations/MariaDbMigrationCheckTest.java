@@ -22,6 +22,8 @@ class MariaDbMigrationCheckTest {
                     CREATE TABLE shop.cart (document JSON);
                     CREATE TABLE shop.sale (document TEXT CHECK (JSON_VALID(document)));
                     CREATE VIEW shop.label AS SELECT 'json_value(' AS json_text;
+                    CREATE VIEW shop.message (text) AS SELECT body FROM shop.mail LIMIT 5;
+                    CREATE VIEW shop.numeric_mail AS SELECT body FROM shop.mail WHERE body = 1;
                     CREATE VIEW shop.sale_time AS SELECT CAST('2020-01-01 10:00:00.9' AS DATETIME) AS sold_at;
                     CREATE VIEW shop.pattern AS SELECT document REGEXP 'a' AS is_match FROM shop.cart;
                     CREATE VIEW shop.summary AS WITH part (body) AS (SELECT body FROM shop.mail)
@@ -43,6 +45,8 @@ class MariaDbMigrationCheckTest {
                             "DIFFERS table `shop`.`mail`",
                             "DIFFERS table `shop`.`sale`",
                             "DIFFERS view `shop`.`flag`",
+                            "DIFFERS view `shop`.`numeric_mail`",
+                            "DIFFERS view `shop`.`summary`",
                             "DIFFERS view `shop`.`sale_time`",
                             "DIFFERS view `shop`.`pattern`");
         }

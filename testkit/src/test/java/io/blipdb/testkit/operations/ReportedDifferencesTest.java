@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.server.migration.MigrationCheck;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs on the way from a real MariaDB. */
-class MigrationKnownIssuesTest {
+/** Definitions of a real MariaDB that behave differently here, as in MySQL, and that the migration check reports. */
+class ReportedDifferencesTest {
     @AutoClose
     private static LocalCluster cluster;
 
@@ -39,7 +38,6 @@ class MigrationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "migrate_check_misses_view_results", message = "the findings about the view")
     void viewWithAnotherResultIsReported() throws Exception {
         String script = """
                 CREATE DATABASE report;
@@ -57,27 +55,41 @@ class MigrationKnownIssuesTest {
 
     /** mydumper 0.10 takes {@code DEFAULT_GENERATED}, which MySQL 8 reports too, for a generated column. */
     @Test
-    @ExpectedFailure(issue = "mydumper_omits_default_generated_columns", message = "the dump.*2001-02-03")
-    void mydumperKeepsAColumnThatDefaultsToTheCurrentTime(@TempDir Path directory) throws Exception {
+    void columnThatMydumperOmitsAsOnMySqlIsReported(@TempDir Path directory) throws Exception {
+        String script = """
+                CREATE DATABASE shop;
+                CREATE TABLE shop.sale (id INT PRIMARY KEY, fee INT DEFAULT 1, sold_at DATETIME DEFAULT CURRENT_TIMESTAMP);
+                INSERT INTO shop.sale VALUES (1, 4711, '2001-02-03')""";
+        mariaDb.executeSql(script);
         try (Connection connection = Operator.openConnection(node)) {
-            executeScript(connection, """
-                    CREATE DATABASE shop;
-                    CREATE TABLE shop.sale (id INT PRIMARY KEY, sold_at DATETIME DEFAULT CURRENT_TIMESTAMP);
-                    INSERT INTO shop.sale VALUES (1, '2001-02-03')""");
+            executeScript(connection, script);
         }
+        try (var mySql = new SourceServer(Product.MYSQL, directory.resolve("mysql"))) {
+            mySql.executeSql(script);
+            assertThat(dumpSales(mySql.getPort(), "", directory)).contains("4711").doesNotContain("2001-02-03");
+        }
+
+        assertThat(dumpSales(mariaDb.getPort(), "", directory)).contains("4711", "2001-02-03");
+        assertThat(dumpSales(node.getMember().getSqlAddress().getPort(), Operator.ROOT_PASSWORD, directory))
+                .contains("4711")
+                .doesNotContain("2001-02-03");
+        assertThat(checkDatabase("shop"))
+                .contains("table `shop`.`sale`: mydumper 0.10 omits column `sold_at`")
+                .doesNotContain("`fee`");
+    }
+
+    private static String dumpSales(int port, String password, Path directory) throws Exception {
+        Path outputDirectory = Files.createTempDirectory(directory, "dump");
         var mydumper = new ProcessBuilder(
                 "mydumper",
                 "--host=127.0.0.1",
-                "--port=" + node.getMember().getSqlAddress().getPort(),
+                "--port=" + port,
                 "--user=root",
                 "--database=shop",
-                "--outputdir=" + directory);
-        mydumper.environment().put("MYSQL_PWD", Operator.ROOT_PASSWORD);
+                "--outputdir=" + outputDirectory);
+        mydumper.environment().put("MYSQL_PWD", password);
         Operator.runProcess(0, mydumper);
-
-        assertThat(Files.readString(directory.resolve("shop.sale.sql")))
-                .as("the dump")
-                .contains("2001-02-03");
+        return Files.readString(outputDirectory.resolve("shop.sale.sql"));
     }
 
     private static String checkDatabase(String database) throws Exception {
