@@ -15,3 +15,9 @@ and `ALTER TABLE` of a table with rows may add only the expressions that are all
 
 **Tests.** `MariaDbFollowerTest.otherValueOfAVirtualColumnStopsReplicationUntilItIsStored`, `virtualColumnThatCouldDifferForExistingRowsStopsReplication` and `virtualColumnsWithEqualOrSessionDependentValuesAreFollowed`;
 for the open part, `virtualColumnThatARowImageOmitsHasTheValueOfTheSource`.
+
+## Closed
+
+[Partial images stop replication](bug-minimal-replace-keeps-omitted-column.md). Floating-point values are compared within 4 units in the last place. A session-dependent column is exempt only if
+all its operations are equal under equal settings, and is otherwise compared like any other, which can stop at a writer with another time zone.
+Test: `MariaDbFollowerTest.otherValueOfAFloatingPointOrTemporalVirtualColumnStopsReplication`.

@@ -1,4 +1,4 @@
-# A followed virtual TIME keeps a fraction that MariaDB drops (open)
+# A followed virtual TIME keeps a fraction that MariaDB drops
 
 **Found by** an independent test of the [fix of stale virtual values](bug-follower-stops-at-stale-virtual-value.md), which exempted this column from the comparison.
 
@@ -9,3 +9,7 @@
 **Open** as part of `followed_virtual_column_differs`. No fix was tried. The signature could exclude an operand with fractional digits.
 
 **Test.** `MariaDbFollowerTest.virtualTimeOfAFractionalDateTimeIsEqualOrStopsReplication`, expected to fail.
+
+## Closed
+
+`TIME` is trusted only without fractional digits, so the value is compared and replication stops. Test: `MariaDbFollowerTest.otherValueOfAFloatingPointOrTemporalVirtualColumnStopsReplication`.

@@ -12,3 +12,7 @@ not set), GTID flags and status variables, an XID included. A MariaDB replica al
 That leaves stopping at every `RENAME TABLE`, which would break ordinary schema changes during a migration.
 
 **Test.** `MariaDbFollowerTest.renameOfATemporaryTableKeepsThePermanentTable`.
+
+## Closed
+
+The defect is in MariaDB's log. `MariaDbFollowerTest.renameOfATemporaryTableIsAppliedAsByAReplicaOfMariaDb` shows that the source keeps its table, and that MariaDB's own replica renames it as the follower does.

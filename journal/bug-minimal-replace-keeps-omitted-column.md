@@ -7,3 +7,7 @@
 **Cause.** The row event omits the columns that the statement does not name, so it looks like that of an `UPDATE`. No fix was tried: stopping would refuse every minimal update.
 
 **Test.** `MariaDbFollowerTest.replacementWithAMinimalRowImageResetsAnOmittedColumnOrStopsReplication`, which is expected to fail.
+
+## Closed
+
+A follower stops with 1235 at any after-image of MariaDB that lacks a column. `FULL` is MariaDB's default, and MySQL's minimal images are still followed. Test: `MariaDbFollowerTest.partialRowImageStopsReplication`.

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceColumn {
     /** A dump has this precision for a FLOAT without a scale. */
+    private static final int MAX_ERROR_ULPS = 4;
+
     private static final MathContext FLOAT_TEXT_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
 
     private final String name;
@@ -101,6 +103,15 @@ public final class SourceColumn {
                     || formatAsInDump(storedDocument).equals(formatAsInDump(document));
         }
         return Objects.deepEquals(storedValue, value);
+    }
+
+    /** Like {@link #matchesValue}, but the last bits of a floating-point result depend on the mathematical library. */
+    public boolean matchesComputedValue(@Nullable Object computedValue, @Nullable Object value) {
+        if (computedValue instanceof Double computedNumber && value instanceof Double number) {
+            double ulp = type.kind() == TypeKind.FLOAT ? Math.ulp(number.floatValue()) : Math.ulp(number);
+            return Math.abs(computedNumber - number) <= MAX_ERROR_ULPS * ulp;
+        }
+        return matchesValue(computedValue, value);
     }
 
     private double roundAsInDump(double number) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -420,14 +421,31 @@ class MariaDbFollowerTest {
                 .containsExactly("[{}]");
     }
 
+    /** The log has the same event as for the permanent table. */
     @Test
-    @ExpectedFailure(issue = "follower_applies_temporary_rename", message = "the follower's rows.*draft")
-    void renameOfATemporaryTableKeepsThePermanentTable() throws Exception {
-        followed.getSource().executeSql("USE shop; CREATE TEMPORARY TABLE seat (id INT); RENAME TABLE seat TO draft");
-        // Both skipping the statement and stopping before it keep the table.
-        followed.waitForPosition(followed.getSource().readLogEnd());
+    void renameOfATemporaryTableIsAppliedAsByAReplicaOfMariaDb(@TempDir Path directory) throws Exception {
+        try (var replica = new SourceServer(Product.MARIADB, directory.resolve("replica"), "--server-id=2")) {
+            List<String> start = followed.getSource().readLogEnd();
+            replica.executeSql(
+                    """
+                    CREATE DATABASE shop;
+                    CREATE TABLE shop.seat (id INT PRIMARY KEY);
+                    CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = 'follower', MASTER_PASSWORD = '%s',
+                        MASTER_LOG_FILE = '%s', MASTER_LOG_POS = %s;
+                    START SLAVE""".formatted(followed.getSource().getPort(), SourceServer.PASSWORD, start.get(0), start.get(1)));
 
-        assertEqualRows("SHOW TABLES FROM shop");
+            followScript("USE shop; CREATE TEMPORARY TABLE seat (id INT); RENAME TABLE seat TO draft");
+            replica.waitForPosition(followed.getSource().readLogEnd());
+
+            try (Connection source = followed.getSource().openConnection();
+                    Connection replicaConnection = replica.openConnection()) {
+                assertThat(executeSql(source, "SHOW TABLES FROM shop")).containsExactly("seat");
+                assertThat(executeSql(replicaConnection, "SHOW TABLES FROM shop"))
+                        .containsExactly("draft");
+                assertThat(executeSql(followed.getNode(), "SHOW TABLES FROM shop"))
+                        .containsExactly("draft");
+            }
+        }
     }
 
     private void assertEqualRowsOfJsonAndText(String query) throws Exception {
@@ -540,19 +558,18 @@ class MariaDbFollowerTest {
                 "JSON_UNQUOTE by MariaDB's rules");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"FULL", "NOBLOB", "MINIMAL"})
-    void virtualColumnsWithEqualOrSessionDependentValuesAreFollowed(String rowImage) throws Exception {
+    @Test
+    void virtualColumnsWithEqualOrSessionDependentValuesAreFollowed() throws Exception {
         followScript("""
                 USE shop;
-                SET binlog_row_image = %s;
                 CREATE TABLE sale (
                     id INT PRIMARY KEY, details JSON, sold_at TIMESTAMP NULL, changed_at DATETIME(6) ON UPDATE NOW(6),
                     name CHAR(9) AS (JSON_VALUE(details, '$.name')), price DECIMAL(6, 2) AS (JSON_VALUE(details, '$.price')),
                     label TEXT AS (CONCAT(name, price)), third DECIMAL(9, 4) AS (id / 3), growth DOUBLE AS (EXP(id)),
                     changed_micros INT AS (MICROSECOND(changed_at)),
                     sold_hour INT AS (HOUR(sold_at)), next_hour INT AS (sold_hour + 1),
-                    month_name TEXT AS (MONTHNAME(changed_at)), month_label TEXT AS (UPPER(month_name)), KEY (name));
+                    month_name TEXT AS (MONTHNAME(changed_at)), month_label TEXT AS (UPPER(month_name)),
+                    sold_label TEXT AS (DATE_FORMAT(sold_at, '%M %H')), KEY (name));
                 SET time_zone = '+09:00', lc_time_names = 'fi_FI';
                 INSERT INTO sale (id, details, sold_at) VALUES (1, '{"name": "a ", "price": 1.50}', '2024-05-02'), (2, NULL, NULL);
                 INSERT INTO sale (id) VALUES (1) ON DUPLICATE KEY UPDATE sold_at = '2024-05-03';
@@ -560,20 +577,43 @@ class MariaDbFollowerTest {
                 REPLACE INTO sale (id, details) VALUES (3, '{"name": "b"}');
                 INSERT INTO seat VALUES (2);
                 UPDATE sale JOIN seat USING (id) SET details = '{"price": 2}';
-                UPDATE sale SET id = id + 10""".formatted(rowImage));
+                UPDATE sale SET id = id + 10""");
 
         assertEqualRows("SELECT name, price, label, third, changed_micros FROM shop.sale ORDER BY id");
     }
 
-    @Test
-    @ExpectedFailure(issue = "followed_virtual_column_differs", message = "the follower's rows")
-    void virtualColumnThatARowImageOmitsHasTheValueOfTheSource() throws Exception {
-        followScript("""
-                SET binlog_row_image = MINIMAL;
-                CREATE TABLE shop.sale (id INT PRIMARY KEY, details JSON, computed TEXT AS (JSON_VALUE(details, '$[0]')));
-                INSERT INTO shop.sale (id, details) VALUES (1, '[true]')""");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DOUBLE AS (LENGTH(JSON_VALUE(details, '$[0]')))",
+                "FLOAT AS (LENGTH(JSON_VALUE(details, '$[0]')))",
+                "TEXT AS (CONCAT(MONTHNAME(sold_at), JSON_VALUE(details, '$[0]')))",
+                "TIME(3) AS (TIME(sold_at))"
+            })
+    void otherValueOfAFloatingPointOrTemporalVirtualColumnStopsReplication(String definition) throws Exception {
+        followScript("CREATE TABLE shop.sale (details JSON, sold_at DATETIME(3), computed %s)".formatted(definition));
 
-        assertEqualRows("SELECT computed FROM shop.sale");
+        assertScriptStopsReplication(
+                "INSERT INTO shop.sale (details, sold_at) VALUES ('[true]', '2026-01-31 03:04:05.678')",
+                "Virtual column shop.sale.computed");
+        assertThat(executeSql(followed.getNode(), "SELECT details FROM shop.sale"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MINIMAL; REPLACE INTO shop.sale (id, details) VALUES (1, '[true]')",
+                "MINIMAL; INSERT INTO shop.sale (id, details) VALUES (2, '[true]')",
+                "NOBLOB; UPDATE shop.sale SET fee = 2"
+            })
+    void partialRowImageStopsReplication(String script) throws Exception {
+        followScript("""
+                CREATE TABLE shop.sale (id INT PRIMARY KEY, details JSON, fee INT DEFAULT 0, computed TEXT AS (JSON_VALUE(details, '$[0]')));
+                INSERT INTO shop.sale (id, details, fee) VALUES (1, '[7]', 1)""");
+
+        assertScriptStopsReplication("SET binlog_row_image = " + script, "set binlog_row_image = FULL");
+        assertThat(executeSql(followed.getNode(), "SELECT * FROM shop.sale")).containsExactly("1", "[7]", "1", "7");
     }
 
     @ParameterizedTest
@@ -821,17 +861,6 @@ class MariaDbFollowerTest {
         assertUpdateWithTriggerIsFollowed("LOCATE('0', price)");
     }
 
-    @Test
-    @ExpectedFailure(issue = "followed_virtual_column_differs", message = "the follower's rows.*05\\.678")
-    void virtualTimeOfAFractionalDateTimeIsEqualOrStopsReplication() throws Exception {
-        followScript("CREATE TABLE shop.sale (sold_at DATETIME(3), sold_time TIME(3) AS (TIME(sold_at)))");
-        followed.getSource().executeSql("INSERT INTO shop.sale (sold_at) VALUES ('2026-01-31 03:04:05.678')");
-
-        if (followed.waitForPosition(followed.getSource().readLogEnd()).isEmpty()) {
-            assertEqualRows("SELECT CONCAT(sold_time) FROM shop.sale");
-        }
-    }
-
     private void assertUpdateWithTriggerIsFollowed(String expression) throws Exception {
         followScript("""
                 USE shop;
@@ -844,19 +873,6 @@ class MariaDbFollowerTest {
                 UPDATE seat STRAIGHT_JOIN sale USING (id) SET quantity = 5""".formatted(expression));
 
         assertEqualRows("SELECT * FROM shop.sale");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "minimal_replace_keeps_omitted_column", message = "the follower's rows")
-    void replacementWithAMinimalRowImageResetsAnOmittedColumnOrStopsReplication() throws Exception {
-        followScript(
-                "CREATE TABLE shop.sale (id INT PRIMARY KEY, price INT, fee INT DEFAULT 0); INSERT INTO shop.sale VALUES (1, 1, 1)");
-        followed.getSource()
-                .executeSql("SET binlog_row_image = MINIMAL; REPLACE INTO shop.sale (id, price) VALUES (1, 9)");
-
-        if (followed.waitForPosition(followed.getSource().readLogEnd()).isEmpty()) {
-            assertEqualRows("SELECT * FROM shop.sale");
-        }
     }
 
     private void assertScriptStopsReplication(String script, String expectedMessage) throws Exception {

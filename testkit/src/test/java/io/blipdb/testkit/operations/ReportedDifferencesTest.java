@@ -66,7 +66,9 @@ class ReportedDifferencesTest {
         }
         try (var mySql = new SourceServer(Product.MYSQL, directory.resolve("mysql"))) {
             mySql.executeSql(script);
-            assertThat(dumpSales(mySql.getPort(), "", directory)).contains("4711").doesNotContain("2001-02-03");
+            assertThat(dumpSales(mySql.getPort(), "", directory))
+                    .contains("4711")
+                    .doesNotContain("2001-02-03");
         }
 
         assertThat(dumpSales(mariaDb.getPort(), "", directory)).contains("4711", "2001-02-03");

@@ -40,6 +40,7 @@ final class CommonSignatures {
     private static final Pattern CONDITIONS = Pattern.compile(NUMBER + "+");
     private static final Pattern RESULTS = Pattern.compile(UNIFORM);
     private static final ImmutableMap<String, Pattern> SIGNATURES_BY_NAME = createSignatures();
+    private static final ImmutableMap<String, Pattern> SESSION_SIGNATURES_BY_NAME = createSessionSignatures();
 
     private final List<Column> columns;
 
@@ -57,7 +58,19 @@ final class CommonSignatures {
             return matchesOperands(operand == null ? CONDITIONS : COMPARED_OPERANDS, tests)
                     && matchesOperands(RESULTS, results);
         }
-        Pattern signatures = SIGNATURES_BY_NAME.get(getOperationName(node));
+        // MariaDB stores TIME(x) as CAST(x AS TIME), which drops the fraction of a second.
+        return hasSignature(node, SIGNATURES_BY_NAME)
+                && !(getOperationName(node).equals("time")
+                        && TableExpressions.bindNode(node, columns).type().scale() > 0);
+    }
+
+    /** Like {@link #isCommon}, for two sessions with the same time zone, locale and week format. */
+    boolean isCommonUnderEqualSettings(ExpressionNode node) {
+        return isCommon(node) || hasSignature(node, SESSION_SIGNATURES_BY_NAME);
+    }
+
+    private boolean hasSignature(ExpressionNode node, ImmutableMap<String, Pattern> signaturesByName) {
+        Pattern signatures = signaturesByName.get(getOperationName(node));
         return signatures != null && matchesOperands(signatures, ExpressionNodes.getChildren(node).stream());
     }
 
@@ -128,6 +141,14 @@ final class CommonSignatures {
         addSignatures(signatures, "date_add", DATE + INTEGER);
         addSignatures(signatures, "datediff timestampdiff", "[tmLn]+");
         addSignatures(signatures, "curdate current_date now current_timestamp", "k?");
+        return signatures.buildOrThrow();
+    }
+
+    private static ImmutableMap<String, Pattern> createSessionSignatures() {
+        var signatures = ImmutableMap.<String, Pattern>builder();
+        addSignatures(signatures, "dayname monthname week", DATE);
+        addSignatures(signatures, "date_format", DATE + "l");
+        addSignatures(signatures, "from_unixtime", INTEGER + "l?");
         return signatures.buildOrThrow();
     }
 

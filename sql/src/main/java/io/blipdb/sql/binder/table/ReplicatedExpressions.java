@@ -110,7 +110,7 @@ public final class ReplicatedExpressions {
         }
     }
 
-    /** Returns whether the generated {@code column} has MariaDB's value whenever its operands do, without any rounding. */
+    /** Returns whether the generated {@code column} has MariaDB's value for equal operands and settings, without any rounding. */
     public static boolean isComputedAsInMariaDb(Column column, Table table) {
         var signatures = new CommonSignatures(table.getColumns());
         SqlType from = TableExpressions.bindSource(column, table.getColumns()).type();
@@ -119,7 +119,7 @@ public final class ReplicatedExpressions {
                 && (from.kind() != TypeKind.DECIMAL || from.scale() <= to.scale())
                 && EqualConversions.findEqualValues(from, to).equals(EqualConversions.ALL_VALUES)
                 && TableExpressions.listNodes(requireNonNull(column.source().expression())).stream()
-                        .allMatch(node -> signatures.isCommon(node)
+                        .allMatch(node -> signatures.isCommonUnderEqualSettings(node)
                                 && !CommonSignatures.getOperationName(node).equals("divide"));
     }
 

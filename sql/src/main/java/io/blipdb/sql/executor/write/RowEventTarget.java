@@ -9,8 +9,6 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.binder.table.ReplicatedExpressions;
-import io.blipdb.sql.binder.table.SessionDependencies;
-import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.binlog.RowEvent;
 import io.blipdb.sql.binlog.SourceColumn;
 import io.blipdb.sql.catalog.Column;
@@ -29,7 +27,6 @@ import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriterPlanningContext;
-import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -110,6 +107,14 @@ final class RowEventTarget {
     void applyEvent(RowEvent event, @Nullable IdGenerator ids, WriteContext context) {
         BitSet beforeColumns = event.beforeColumns().get(0, positions.length);
         BitSet afterColumns = event.afterColumns().get(0, positions.length);
+        // MariaDB logs a REPLACE like an UPDATE, so an omitted column may have kept its value or got its default.
+        if (event.isFromMariaDb()
+                && event.kind() != RowEvent.Kind.DELETE
+                && afterColumns.cardinality() < positions.length) {
+            throw SqlException.unsupported(
+                    "a row image of MariaDB that omits columns of %s; set binlog_row_image = FULL on the source, and load a new dump"
+                            .formatted(table.getQualifiedName()));
+        }
         for (RowEvent.Change change : event.changes()) {
             context.getStatement().countExaminedRow();
             // MariaDB logs the new state of a sequence as an insert. Its empty before-image matches the only row.
@@ -136,7 +141,7 @@ final class RowEventTarget {
                             column -> isStored(column.getColumn())
                                     && (oldRow != null || containsColumn(afterColumns, column.getPosition())));
             if (image != null) {
-                requireEqualVirtualValues(row, afterColumns, image);
+                requireEqualVirtualValues(row, image);
             }
             if (oldRow != null) {
                 writer.updateRow(oldRow, row, context);
@@ -156,11 +161,10 @@ final class RowEventTarget {
      * MariaDB logs the values of virtual columns, and some of its functions give other results than MySQL's. A logged value
      * can precede a trigger's change, so only the columns that can differ are compared.
      */
-    private void requireEqualVirtualValues(@Nullable Object[] row, BitSet columns, @Nullable Object[] image) {
+    private void requireEqualVirtualValues(@Nullable Object[] row, @Nullable Object[] image) {
         if (comparedVirtualColumns == null) {
             comparedVirtualColumns = IntStream.range(0, positions.length)
                     .filter(index -> isVirtual(table.getColumns().get(positions[index]))
-                            && hasFixedValue(table.getColumns().get(positions[index]))
                             && !ReplicatedExpressions.isComputedAsInMariaDb(
                                     table.getColumns().get(positions[index]), table))
                     .collect(BitSet::new, BitSet::set, BitSet::or);
@@ -169,7 +173,7 @@ final class RowEventTarget {
                 index >= 0;
                 index = comparedVirtualColumns.nextSetBit(index + 1)) {
             int position = positions[index];
-            if (columns.get(index) && !sourceColumns.get(index).matchesValue(row[position], image[position])) {
+            if (!sourceColumns.get(index).matchesComputedValue(row[position], image[position])) {
                 throw SqlException.withMessage(
                         ErrorCode.REPLICA_CONVERSION_FAILED,
                         "Virtual column %s.%s gets another value here than on the source; change its expression here, or add it again as STORED"
@@ -178,21 +182,6 @@ final class RowEventTarget {
                                         table.getColumns().get(position).name()));
             }
         }
-    }
-
-    /** Returns false for a virtual {@code column} that depends on a session, or on the last bits of a floating-point result. */
-    private boolean hasFixedValue(Column column) {
-        return !isVirtual(column)
-                || (column.type().kind() != TypeKind.FLOAT
-                        && column.type().kind() != TypeKind.DOUBLE
-                        && column.type().kind() != TypeKind.TIMESTAMP
-                        && !SessionDependencies.dependsOnTimeZone(column, table)
-                        && SessionDependencies.findSettings(column).isEmpty()
-                        && TableExpressions.findColumnNames(
-                                        Objects.requireNonNull(column.source().expression()))
-                                .stream()
-                                .allMatch(
-                                        name -> hasFixedValue(table.getColumns().get(table.findColumnPosition(name)))));
     }
 
     private static boolean isVirtual(Column column) {
