@@ -13,3 +13,8 @@
 **Tests.** `ConversionComparisonTest.valueOfARecursiveStepMustFitItsColumn` and, for the open cases, `SqlKnownIssuesTest.recursiveStepHasTheValueOfMySql`.
 
 **Cost.** Such a query now fails, and needs a `CAST` in its anchor. Speed was not measured.
+
+## Closed
+
+The select items of the anchors and steps are now evaluated strictly, and a step's quotient is rounded only by its assignment. Conditions still only warn: which rows evaluate them depends on the plan, and
+MySQL accepts `n = 1 AND 1 / (n - 1) IS NULL` but not `n = 1 AND CONCAT(n, 'x') = 1`. Tests: `QueryComparisonTest.recursiveStepHasTheValueOfMySql`.

@@ -90,6 +90,10 @@ public interface StatementContext extends EvaluationContext {
         return false;
     }
 
+    /** Calls {@code action} such that invalid data is an error in a strict SQL mode, even in a query or with IGNORE. */
+    @Nullable
+    Object callStrictly(Supplier<@Nullable Object> action);
+
     /** Returns the number of notes and warnings of this execution. */
     long getWarningCount();
 

@@ -86,6 +86,7 @@ final class ExecutionContext implements CommandContext {
     private long generatedId;
     private boolean isStrict;
     private boolean isStrictModeDisabled;
+    private boolean rejectsInvalidData;
     private boolean isRepeatable = true;
     private boolean isDisconnectRequested;
 
@@ -434,7 +435,27 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public boolean isStrict() {
-        return isStrict;
+        return isStrict || (rejectsInvalidData && !isStrictModeDisabled);
+    }
+
+    /** With IGNORE, the error of {@link #callStrictly} has the code of the warning. */
+    @Override
+    public void reportInvalidData(ErrorCode code, @Nullable Object... arguments) {
+        if (rejectsInvalidData) {
+            throw new SqlException(code, arguments);
+        }
+        CommandContext.super.reportInvalidData(code, arguments);
+    }
+
+    @Override
+    public @Nullable Object callStrictly(Supplier<@Nullable Object> action) {
+        boolean wasRejecting = rejectsInvalidData;
+        rejectsInvalidData = hasSqlMode("STRICT_TRANS_TABLES") || hasSqlMode("STRICT_ALL_TABLES");
+        try {
+            return action.get();
+        } finally {
+            rejectsInvalidData = wasRejecting;
+        }
     }
 
     @Override

@@ -590,6 +590,10 @@ class QueryComparisonTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "0 UNION ALL SELECT 2, 1 / 0",
+                "0 UNION ALL SELECT 2, (SELECT 1 / (n - 1))",
+                "0 UNION ALL SELECT 2, CONCAT(n, 'x') + 0",
+                "1 / 0 UNION ALL SELECT 2, 0",
                 "1e0 UNION ALL SELECT 2, n / 3",
                 "CAST(0 AS DECIMAL(20, 8)) UNION ALL SELECT 2, n / 3",
                 "SPACE(30) UNION ALL SELECT 2, n / 3",

@@ -66,11 +66,4 @@ class SqlKnownIssuesTest {
                 PREPARE query FROM 'SELECT COUNT(*) FROM customer WHERE INSTR(name, ?)';
                 EXECUTE query USING @name""");
     }
-
-    @Test
-    @ExpectedFailure(issue = "recursive_step_differences", message = "MySQL: error 1365, BlipDB: \\[")
-    void recursiveStepFailsForADivisionByZero() throws Exception {
-        servers.assertSameResult(
-                "WITH RECURSIVE r (n, v) AS (SELECT 1, 0 UNION ALL SELECT 2, 1 / 0 FROM r WHERE n = 1) SELECT v FROM r");
-    }
 }

@@ -10,12 +10,9 @@ import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.ColumnAssigner;
-import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,70 +46,16 @@ public record RecursiveUnion(
         @Override
         public @Nullable Object evaluate(@Nullable Object[] frame, EvaluationContext context) {
             Object result = value.evaluate(frame, context);
-            var assignmentContext = new AssignmentContext((StatementContext) context);
-            if (result != null && type().kind() == TypeKind.NULL) {
-                // MySQL stores the column of a bare NULL as BINARY(0).
-                new ColumnAssigner(assigner.columnName(), SqlType.ofVarbinary(0))
-                        .assign(result, value.type(), 1, assignmentContext);
-                throw SqlException.unsupported("a value for the column '" + assigner.columnName()
-                        + "' of a recursive query whose anchor is NULL; use CAST(NULL AS type) in the anchor");
-            }
-            return assigner.assign(result, value.type(), 1, assignmentContext);
-        }
-    }
-
-    /** Makes invalid data an error in a strict SQL mode, even in a query. With IGNORE it has the code of the warning. */
-    private record AssignmentContext(StatementContext statement) implements ConversionContext {
-        @Override
-        public boolean isStrict() {
-            return hasStrictMode() && !statement.isStrictModeDisabled();
-        }
-
-        @Override
-        public void reportInvalidData(ErrorCode code, @Nullable Object... arguments) {
-            if (hasStrictMode()) {
-                throw new SqlException(code, arguments);
-            }
-            statement.reportInvalidData(code, arguments);
-        }
-
-        private boolean hasStrictMode() {
-            return hasSqlMode("STRICT_TRANS_TABLES") || hasSqlMode("STRICT_ALL_TABLES");
-        }
-
-        @Override
-        public ZoneId getTimeZone() {
-            return statement.getTimeZone();
-        }
-
-        @Override
-        public Instant getStatementTime() {
-            return statement.getStatementTime();
-        }
-
-        @Override
-        public boolean hasSqlMode(String name) {
-            return statement.hasSqlMode(name);
-        }
-
-        @Override
-        public boolean canStorePartialDates() {
-            return statement.canStorePartialDates();
-        }
-
-        @Override
-        public void addWarning(ErrorCode code, String message) {
-            statement.addWarning(code, message);
-        }
-
-        @Override
-        public void addNote(ErrorCode code, String message) {
-            statement.addNote(code, message);
-        }
-
-        @Override
-        public void reserveValueMemory(Object producer, long sizeBytes) {
-            statement.reserveValueMemory(producer, sizeBytes);
+            return ((StatementContext) context).callStrictly(() -> {
+                if (result != null && type().kind() == TypeKind.NULL) {
+                    // MySQL stores the column of a bare NULL as BINARY(0), which holds only the empty string.
+                    new ColumnAssigner(assigner.columnName(), SqlType.ofVarbinary(0))
+                            .assign(result, value.type(), 1, context);
+                    throw SqlException.unsupported("a value for the column '" + assigner.columnName()
+                            + "' of a recursive query whose anchor is NULL; use CAST(NULL AS type) in the anchor");
+                }
+                return assigner.assign(result, value.type(), 1, context);
+            });
         }
     }
 

@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.optimizer;
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
@@ -95,6 +96,19 @@ public final class OutputColumn {
             ResultColumn text = column.description();
             column = new RelationColumn(
                     new ResultColumn(text.name(), memberType, text.nullable(), text.origin()), column.slot());
+        }
+    }
+
+    /** Makes invalid data in the computation of the item an error in a strict SQL mode. */
+    public void requireValidData() {
+        if (isComputed()) {
+            Expression lenient = expression;
+            expression = Derivation.of(lenient.type())
+                    .withInheritedNullability()
+                    .build(
+                            List.of(lenient),
+                            (frame, context) ->
+                                    ((StatementContext) context).callStrictly(() -> lenient.evaluate(frame, context)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.query;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -22,6 +23,7 @@ import io.blipdb.sql.parser.tree.With;
 import io.blipdb.sql.planner.optimizer.ComputedRelation;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.OutputColumn;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.QueryBlock;
 import io.blipdb.sql.planner.optimizer.Relation;
@@ -122,6 +124,8 @@ final class CommonTableBinder {
                 return anchors.size() == 1 ? anchors.getFirst() : uniteAnchors(chain.distinctCount());
             }
             SetRelation result = uniteAnchors(hasDistinctSteps() ? 0 : chain.distinctCount());
+            Iterables.filter(Iterables.concat(anchors, steps), QueryBlock.class)
+                    .forEach(block -> block.outputs().forEach(OutputColumn::requireValidData));
             List<RelationColumn> columns = resolveColumns(result);
             return new ComputedRelation(columns, ComputedRelation.UNKNOWN_ROW_COUNT, () -> buildUnion(result, columns));
         }
