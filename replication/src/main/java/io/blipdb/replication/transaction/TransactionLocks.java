@@ -306,8 +306,6 @@ final class TransactionLocks {
         if (policy != LockWaitPolicy.SKIP_LOCKED && !settings.ignoresOpenInserts()) {
             var read = new Access(AccessKind.READ, key, end, ColumnMask.EXISTENCE);
             claims.addGapRead(read, policy == LockWaitPolicy.NOWAIT);
-            settings.listFormerAccesses(read)
-                    .forEach(former -> claims.addGapRead(former, policy == LockWaitPolicy.NOWAIT));
             // The inserter may commit between the snapshot and the search for its lock.
             claimCurrentRead(read);
         }
@@ -369,7 +367,6 @@ final class TransactionLocks {
      */
     Availability getAvailability(Access access) {
         if ((deniedLocks != null && deniedLocks.contains(access))
-                || !listFormerConflicts(access).isEmpty()
                 || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
             return Availability.UNAVAILABLE;
         }
@@ -447,7 +444,7 @@ final class TransactionLocks {
         var confirmation = new Confirmation(isExecuting);
         return hasOutdatedDefinition()
                 ? confirmation.restartOnLatestDefinitions()
-                : confirmation.awaitParents(confirmation::awaitFormerLocks);
+                : confirmation.awaitParents(confirmation::lockReads);
     }
 
     /** Returns whether the claims may be in keyspaces that later statements no longer lock or write. */
@@ -536,11 +533,6 @@ final class TransactionLocks {
 
     /** Returns whether the lock is held. A range that overlaps only other ranges is left to certification. */
     private boolean claimImmediately(Access access) {
-        List<Access> formerConflicts = listFormerConflicts(access);
-        if (!formerConflicts.isEmpty()) {
-            formerConflicts.forEach(this::claimFormerLockImmediately);
-            return false;
-        }
         if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
@@ -556,26 +548,6 @@ final class TransactionLocks {
 
     private boolean isAbsentKeyLock(Access lock) {
         return !InsertLocks.isInsertLock(lock) && snapshot.readValue(lock.key()) == null;
-    }
-
-    /** Returns {@code access} for each former keyspace in which another transaction holds a conflicting lock. */
-    private List<Access> listFormerConflicts(Access access) {
-        List<Access> formerAccesses = settings.listFormerAccesses(access);
-        return formerAccesses.isEmpty()
-                ? formerAccesses
-                : formerAccesses.stream()
-                        .filter(former -> manager.hasConflictingHolder(settings.getLockOwner(), former))
-                        .toList();
-    }
-
-    /** This node may not have applied the holder's end, so a statement that can restart first asks through the log. */
-    private void claimFormerLockImmediately(Access former) {
-        if (restartAllowed && (deniedLocks == null || !deniedLocks.contains(former))) {
-            claims.immediateLocks.add(former);
-        } else if (former.end() == null
-                || !manager.listKeyLocks(settings.getLockOwner(), former).isEmpty()) {
-            throw refuseLockedRow();
-        }
     }
 
     /** Fails if a denied {@code range} has a locked row, and otherwise claims it without its locked absent keys. */
@@ -787,35 +759,6 @@ final class TransactionLocks {
             return replaceLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
                 throw statement.restartOnLatestSnapshot();
             });
-        }
-
-        /** Waits for the transactions that locked the statement's keys before a copy of their table. */
-        CompletableFuture<@Nullable Void> awaitFormerLocks() {
-            if (!settings.hasFormerKeyspaces()) {
-                return lockReads();
-            }
-            List<Access> conflicts = new ArrayList<>();
-            for (List<Access> accesses : List.of(
-                    claims.readKeys, claims.ranges, claims.writtenKeys, claims.indexEntries, claims.parentKeys)) {
-                accesses.forEach(access -> conflicts.addAll(listFormerConflicts(access)));
-            }
-            // A waiter that kept these locks would make later statements wait in the former keyspace too.
-            LockPurpose purpose = owner.hasSentCommand() ? LockPurpose.PROGRESS : LockPurpose.INSTANT;
-            List<Access> locks = LockSets.coverAccesses(conflicts).stream()
-                    .map(this::preferWaitOnlyLock)
-                    .toList();
-            return replaceLocks(locks, List.of(), purpose, () -> {
-                if (!conflicts.isEmpty() && isOnlyStatement && restartAllowed) {
-                    throw statement.restartOnLatestSnapshot();
-                }
-                return lockReads();
-            });
-        }
-
-        /** A wait-only lock cannot replace {@code lock} if that is a range, or if its holders have shared locks. */
-        private Access preferWaitOnlyLock(Access lock) {
-            Access waitOnly = InsertLocks.createWaitOnlyLock(lock.key());
-            return lock.end() == null && manager.hasConflictingHolder(owner, waitOnly) ? waitOnly : lock;
         }
 
         CompletableFuture<@Nullable Void> lockReads() {

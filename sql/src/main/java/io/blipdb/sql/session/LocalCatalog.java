@@ -6,6 +6,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.ddl.edit.FormerKeyspaceLocks;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,12 +17,21 @@ final class LocalCatalog {
     private final TransactionManager transactionManager;
     private final CatalogCache cache;
     private final GlobalVariables globalVariables;
+    private final FormerKeyspaceLocks formerKeyspaceLocks;
     private volatile @Nullable Catalog latestCatalog;
 
     LocalCatalog(TransactionManager transactionManager, CatalogCache cache, GlobalVariables globalVariables) {
         this.globalVariables = globalVariables;
         this.transactionManager = transactionManager;
         this.cache = cache;
+        this.formerKeyspaceLocks = new FormerKeyspaceLocks(transactionManager);
+    }
+
+    /** Returns what a statement has to await before all locks are in the keyspaces of the catalog's indexes, or null. */
+    @Nullable
+    CompletableFuture<?> moveFormerLocks() {
+        // Without a quorum a statement locks and changes nothing, and must not wait.
+        return transactionManager.isPrimary() ? formerKeyspaceLocks.moveLocks() : null;
     }
 
     /** Without {@code canBlock}, throws {@link WouldBlockException} if a new version has to be loaded. */

@@ -26,7 +26,6 @@ final class PlanPreconditions {
             checkAccessMode(state.getTransaction().getClientCharacteristics());
         }
         if (transaction != null) {
-            transaction.setFormerKeyspaceIds(plan.formerKeyspaceIds());
             transaction.setExcludesReferences(plan.excludesReferences());
             transaction.setChildKeyspaces(plan.getChildKeyspaces());
         }

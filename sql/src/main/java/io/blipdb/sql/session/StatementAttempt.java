@@ -297,6 +297,11 @@ final class StatementAttempt implements ResultSink {
     }
 
     private void executePlan(Catalog catalog, @Nullable Transaction transaction) {
+        CompletableFuture<?> lockMove = session.getEngine().getLocalCatalog().moveFormerLocks();
+        if (lockMove != null) {
+            control.requireWorkerThread();
+            control.awaitCompletion(lockMove);
+        }
         Plan plan = resolvePlan(catalog);
         state.getDiagnostics().clear();
         updateResult = UpdateResult.EMPTY;

@@ -166,6 +166,20 @@ final class SqlCluster implements AutoCloseable {
         }
     }
 
+    /** Like {@link #waitUntil}, with virtual time no faster than real time, by which schema changes poll and recover. */
+    boolean waitInRealTime(BooleanSupplier condition) {
+        runInRealTime(condition, TIMEOUT);
+        return condition.getAsBoolean();
+    }
+
+    void runInRealTime(BooleanSupplier condition, Duration timeout) {
+        long deadlineNanos = scheduler.getNowNanos() + timeout.toNanos();
+        while (!condition.getAsBoolean() && scheduler.getNowNanos() < deadlineNanos) {
+            LockSupport.parkNanos(THROTTLED_POLL_INTERVAL.toNanos());
+            scheduler.runFor(THROTTLED_POLL_INTERVAL);
+        }
+    }
+
     /** Keeps all nodes from continuing an abandoned schema change, which they would do after a real-time delay. */
     void stopSchemaChangeRecovery() {
         awaitResult(CompletableFuture.runAsync(
@@ -183,9 +197,14 @@ final class SqlCluster implements AutoCloseable {
         return cluster.getNode(nodeId).getProcess().stallWorker();
     }
 
+    /** Pauses a node until the returned action runs. */
+    Runnable pauseNode(int nodeId) {
+        return ProcessFaults.pauseNode(cluster.getNode(nodeId));
+    }
+
     /** Pauses a node until the others have evicted it. The returned action resumes it, and does not wait. */
     Runnable pauseUntilEvicted(int nodeId) {
-        Runnable resume = ProcessFaults.pauseNode(cluster.getNode(nodeId));
+        Runnable resume = pauseNode(nodeId);
         TransactionManager peer =
                 cluster.getNode((nodeId + 1) % MEMBER_COUNT).getProcess().getTransactionManager();
         Progress.awaitCondition(scheduler, "the paused node is evicted", () -> !peer.isMemberInView(nodeId), cluster);

@@ -3,6 +3,7 @@ package io.blipdb.testkit.interleaving;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -258,6 +259,60 @@ class TableCopyLockTest {
         cluster.executeScript(changer, "ALTER TABLE t " + COPY_ACTION + ", DROP INDEX code; UNLOCK TABLES");
 
         assertThat(cluster.awaitResult(read).listKeys()).containsExactly("7", "8");
+    }
+
+    @Test
+    void nodeThatContinuesTheChangeWaitsForTheHolder() {
+        cluster.executeScript(waiter, "COMMIT; SET innodb_lock_wait_timeout = 3");
+        cluster.executeStatement(holder, LOCKING_READ);
+        var _ = startChange("MODIFY id VARCHAR(10)");
+        Runnable resume = cluster.pauseUntilEvicted(2);
+
+        checkState(cluster.waitInRealTime(() -> countLockWaiters() > 0));
+        assertWaiterError("UPDATE t SET paid = 2 WHERE id = '7'", 1205);
+        assertThat(listPendingChanges()).containsExactly("t");
+
+        cluster.executeScript(holder, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
+        checkState(cluster.waitInRealTime(() -> listPendingChanges().isEmpty()));
+        assertThat(queryValues(
+                        waiter,
+                        "SELECT data_type FROM information_schema.columns"
+                                + " WHERE table_name = 't' AND column_name = 'id'"))
+                .containsExactly("varchar");
+        resume.run();
+    }
+
+    @Test
+    void pausedNodeOfTheChangeDelaysNoWriterAndPublishesNothingUnderALock() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        var _ = startChange(COPY_ACTION);
+        Runnable resume = cluster.pauseNode(2);
+        cluster.executeStatement(holder, "ROLLBACK");
+
+        assertWaiterError(LOCKING_READ, 0);
+        resume.run();
+        cluster.runUntil(() -> false, Duration.ofMillis(200));
+
+        assertThat(listPendingChanges()).containsExactly("t");
+        cluster.executeScript(waiter, "UPDATE t SET paid = 1 WHERE id = 7; COMMIT");
+    }
+
+    @Test
+    void renameWaitsForALockOnItsNewName() {
+        cluster.executeStatement(holder, LOCKING_READ);
+        CompletableFuture<Response> change = startChange(COPY_ACTION + ", RENAME TO archive");
+        cluster.executeScript(waiter, """
+                CREATE TABLE archive (id INT);
+                CREATE TABLE other (id INT);
+                LOCK TABLES archive WRITE, other WRITE;
+                DROP TABLE archive""");
+        cluster.executeStatement(holder, "COMMIT");
+
+        cluster.runInRealTime(change::isDone, Duration.ofSeconds(1));
+        assertThat(change).as("the rename to a locked name").isNotDone();
+
+        cluster.executeStatement(waiter, "UNLOCK TABLES");
+        assertThat(cluster.awaitResult(change).errorNumber()).isZero();
     }
 
     /** Returns during the first attempt to lock the table. */

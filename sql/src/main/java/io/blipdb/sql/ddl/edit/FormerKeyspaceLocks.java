@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl.edit;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -41,9 +40,6 @@ public final class FormerKeyspaceLocks {
     }
 
     private synchronized @Nullable CompletableFuture<?> startMove() {
-        if (manager.getClusterVersion() < VersionRange.CURRENT_VERSION) {
-            return null;
-        }
         if (manager.getLockHolderIdsByKeyspace().isEmpty()) {
             areMoved = true;
             return null;

@@ -51,20 +51,16 @@ final class StorageAssignment {
 
     List<Index> assignKeyspaces() {
         ListMultimap<EntryFormat, Index> predecessors = ArrayListMultimap.create();
-        boolean keepsKeyspaces = source != null && !forcesCopy && !needsRebuild(source);
-        if (source != null) {
+        if (source != null && !forcesCopy && !needsRebuild(source)) {
             source.getIndexes().forEach(index -> predecessors.put(EntryFormat.of(index, source.getColumns()), index));
         }
         List<Index> assigned = new ArrayList<>();
         for (Index index : indexes) {
             List<Index> candidates = predecessors.get(EntryFormat.of(index, columns));
-            if (candidates.isEmpty()) {
-                assigned.add(index.withKeyspaceId(idAllocator.getAsInt()));
-            } else {
-                Index predecessor = candidates.removeFirst();
-                int keyspaceId = keepsKeyspaces ? predecessor.keyspaceId() : idAllocator.getAsInt();
-                assigned.add(index.withKeyspaceId(keyspaceId).withPredecessor(predecessor));
-            }
+            assigned.add(index.withKeyspaceId(
+                    candidates.isEmpty()
+                            ? idAllocator.getAsInt()
+                            : candidates.removeFirst().keyspaceId()));
         }
         return assigned;
     }

@@ -69,13 +69,9 @@ final class RowLockGuard {
     /** The holder of a WRITE lock may change the table's keys, for which it needs the secondary indexes too. */
     private static void lockTable(Transaction guard, Table table, boolean exclusive) {
         if (exclusive) {
-            table.getIndexes().stream()
-                    .flatMap(index -> index.listLockKeyspaceIds().stream())
-                    .forEach(keyspaceId -> guard.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE));
+            table.listKeyspaceIds().forEach(keyspaceId -> guard.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE));
         } else {
-            table.getPrimaryIndex()
-                    .listLockKeyspaceIds()
-                    .forEach(keyspaceId -> guard.lockKeyspace(keyspaceId, LockMode.SHARED));
+            guard.lockKeyspace(table.getPrimaryIndex().keyspaceId(), LockMode.SHARED);
         }
     }
 }

@@ -18,7 +18,6 @@ import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.lock.TableUse;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param derivedTypes the types of the placeholders, if the statement was planned without their values
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
  * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
- * @param formerKeyspaceIds see {@link io.blipdb.replication.Transaction#setFormerKeyspaceIds}
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
  * @param reservation has an estimate of the heap that the plan and its syntax tree retain
@@ -47,7 +45,6 @@ public record Plan(
         List<byte[]> descriptorKeys,
         boolean hasLockingRead,
         List<TableUse> tableUses,
-        Map<Integer, List<Integer>> formerKeyspaceIds,
         boolean strict,
         long timeoutHintMillis,
         long catalogVersion,
@@ -75,7 +72,6 @@ public record Plan(
                 descriptorKeys,
                 hasLockingRead,
                 tableUses,
-                formerKeyspaceIds,
                 strict,
                 timeoutHintMillis,
                 catalog.getVersion(),

@@ -35,7 +35,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the planning of one statement, and records what the plan depends on. */
@@ -94,21 +93,6 @@ final class SessionPlanningContext implements PlanningContext {
 
     List<byte[]> getDescriptorKeys() {
         return List.copyOf(descriptorKeys);
-    }
-
-    /** Returns those of the statement's tables, and of the children that its foreign key checks read, by keyspace id. */
-    Map<Integer, List<Integer>> getFormerKeyspaceIds() {
-        Map<Integer, List<Integer>> formerIds = new HashMap<>();
-        tableUses.stream()
-                .flatMap(use -> Stream.ofNullable(getCatalog().findTable(use.table())))
-                .flatMap(table -> Stream.concat(
-                        Stream.of(table),
-                        getCatalog().getIncomingForeignKeys(table).stream()
-                                .map(key -> key.child().table())))
-                .flatMap(table -> table.getIndexes().stream())
-                .filter(index -> !index.formerKeyspaceIds().isEmpty())
-                .forEach(index -> formerIds.put(index.keyspaceId(), index.formerKeyspaceIds()));
-        return Map.copyOf(formerIds);
     }
 
     List<TableUse> getTableUses() {

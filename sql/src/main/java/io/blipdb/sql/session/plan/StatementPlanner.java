@@ -123,7 +123,6 @@ public final class StatementPlanner {
                 context.getDescriptorKeys(),
                 context.hasLockingRead(),
                 context.getTableUses(),
-                context.getFormerKeyspaceIds(),
                 settings.sqlMode().isStrict()
                         && (isDefinition
                                 || syntax instanceof SchemaStatement
