@@ -28,12 +28,15 @@ Each table records the oldest rules that may have computed one of its values (`R
 - A virtual value is derived data, so a difference leads to a copy, with a warning. A stored one waits for `ALTER TABLE ... FORCE`.
 - A difference is recorded in `RulesVersion`, and not in the failure. Any `ALTER TABLE` clears the failure, which would have made a known wrong index trusted again.
 
-The cost: between the upgrade and the scan of its row, an ordinary expression of a malformed value still has its old stored result. Speed was not measured.
+The cost: between the upgrade and the scan of its row, an ordinary expression of a malformed value still has its old stored result.
+
+One run on three nodes that shared three cores, with 131,072 rows of 0.3.0 and three clients that updated them: the node that ran the scan was killed at row 21,000, another continued from there, and
+the surviving nodes' clients got no error. All 1,821 acknowledged updates were present. The speed of a scan was not measured.
 
 ## Wrong guesses
 
 - The table copier computed a row's old primary key from the row. With keys of 0.1.0 that gives another key, under which a second row could have counted as copied. It now takes the key from the cursor.
-- The start and end of a verification were first written like any schema change. That replayed the table's open transactions, and gave 1213 to those whose reads had changed. They are now written without a conflict.
+- The start and end of a verification were first written like any schema change. That replayed the table's open transactions, and gave 1213 to those that cannot be replayed. They are now written without a conflict.
   So a writer may not know of the scan, and every update of a primary key checks the unverified values of its row.
 - `JSON_VALUE ... RETURNING DATETIME` of `2027-01-02T03:04:05` was reported as a regression to NULL. MySQL 8.4 gives NULL too, so the migration reports the stored values of 0.1.0. But `RETURNING DATE` was a regression, and is fixed.
 - An invalid binary literal was expected to fail when it is bound. It fails for each row, so a virtual column falls back on its stored value there too.

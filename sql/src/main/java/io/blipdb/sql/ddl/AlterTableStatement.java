@@ -57,7 +57,9 @@ final class AlterTableStatement {
                 TableStatements.lockNewName(statement.name(), newName, context);
             }
         }
-        Optional<SchemaChange> pendingChange = computeEditAfterRowLocks(context, editor -> {
+        // Like MySQL, the statement reports its rows only for a table copy.
+        record PendingChange(int id, boolean reportsRows) {}
+        Optional<PendingChange> pendingChange = computeEditAfterRowLocks(context, editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
             SchemaChange change = createChange(
@@ -72,14 +74,27 @@ final class AlterTableStatement {
             }
             boolean visitsRows = SchemaChanges.startChange(editor, table, change);
             checkAlgorithm(statement, table, change.target(), visitsRows);
-            return visitsRows ? Optional.of(change) : Optional.empty();
+            return visitsRows
+                    ? Optional.of(new PendingChange(
+                            change.id(),
+                            MySqlCopies.copiesTable(
+                                    table,
+                                    new Table(change.target()),
+                                    actions,
+                                    !change.validatedForeignKeys().isEmpty())))
+                    : Optional.empty();
         });
-        pendingChange.ifPresent(change -> SchemaChanges.finishChange(
-                context.disableInterruption().transactions(),
-                change.id(),
-                context.loadProbe(),
-                () -> checkInterruption(context)));
-        context.sink().setUpdateResult(0, 0, 0, "Records: 0  Duplicates: 0  Warnings: 0");
+        long rowCount = pendingChange
+                .map(change -> {
+                    long visitedCount = SchemaChanges.finishChange(
+                            context.disableInterruption().transactions(),
+                            change.id(),
+                            context.loadProbe(),
+                            () -> checkInterruption(context));
+                    return change.reportsRows() ? visitedCount : 0;
+                })
+                .orElse(0L);
+        context.sink().setUpdateResult(rowCount, rowCount, 0, "Records: " + rowCount + "  Duplicates: 0  Warnings: 0");
     }
 
     /** Repeats {@code body} until it gets its table locks. Only the waits count towards the lock wait timeout. */

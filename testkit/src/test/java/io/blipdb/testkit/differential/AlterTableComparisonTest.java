@@ -94,6 +94,8 @@ class AlterTableComparisonTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            TABLE           | ALTER TABLE t MODIFY n VARCHAR(9)
+            TABLE           | ALTER TABLE t ADD CHECK (n > 0)
             TABLE           | ALTER TABLE t ADD PRIMARY KEY (n)
             TABLE           | CREATE INDEX by_n ON t (n)
             TEMPORARY TABLE | ALTER TABLE t ADD m INT

@@ -7,13 +7,16 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.RulesVersion;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -79,19 +82,46 @@ final class TableChanges {
     }
 
     /**
-     * A migration that only reads its own rows can take hours. It does not delay other DDL, and starts over if that
-     * replaces its table. Any other change does.
+     * A verification can take hours. It does not delay other DDL, and starts over if that replaces the definition of its
+     * table. Any other change does.
      */
     private void yieldToEdit(Table changing, Transaction transaction) {
-        SchemaChange change = Objects.requireNonNull(changing.getPendingChange());
-        if (!change.verifiesRules()
-                || !change.validatedForeignKeys().isEmpty()
-                || !change.target().indexes().equals(changing.getIndexes())) {
-            throw new PendingChangeException(changing.getQualifiedName());
+        QualifiedName name = changing.getQualifiedName();
+        if (!isBeingVerified(changing)) {
+            throw new PendingChangeException(name);
         }
-        if (editor.getChangedTableNames().contains(changing.getQualifiedName())) {
-            transaction.delete(CatalogKeys.encodeProgressKey(change.id()));
+        int changeId = Objects.requireNonNull(changing.getPendingChange()).id();
+        Table edited = editor.findTable(name);
+        SchemaChange keptChange = edited == null ? null : edited.getPendingChange();
+        if (keptChange == null || keptChange.id() != changeId) {
+            transaction.delete(CatalogKeys.encodeProgressKey(changeId));
         }
+    }
+
+    /** Returns whether the pending change of {@code table} is a migration that only reads the table's own rows. */
+    private static boolean isBeingVerified(Table table) {
+        SchemaChange change = table.getPendingChange();
+        return change != null
+                && change.verifiesRules()
+                && change.validatedForeignKeys().isEmpty()
+                && change.target().indexes().equals(table.getIndexes());
+    }
+
+    /** Open transactions write the same rows before and after a verification, so its start and success need not fail them. */
+    private static boolean concernsOnlyVerification(Table oldTable, Table newTable) {
+        SchemaChange oldChange = oldTable.getPendingChange();
+        if (oldChange != null) {
+            return isBeingVerified(oldTable) && hasSameRecord(oldChange.target(), newTable.getDefinition());
+        }
+        return isBeingVerified(newTable)
+                || (oldTable.getDefinition().rulesVersion() != RulesVersion.CURRENT
+                        && hasSameRecord(
+                                oldTable.getDefinition().withRulesVersion(RulesVersion.CURRENT),
+                                newTable.getDefinition()));
+    }
+
+    private static boolean hasSameRecord(TableDefinition left, TableDefinition right) {
+        return Arrays.equals(CatalogCodec.encodeRecord(left), CatalogCodec.encodeRecord(right));
     }
 
     /**
@@ -110,9 +140,13 @@ final class TableChanges {
 
     private void writeDescriptor(QualifiedName name) {
         Table table = editor.findTable(name);
-        if (table != null) {
+        Table oldTable = catalog.findTable(name);
+        if (table != null && oldTable != null && concernsOnlyVerification(oldTable, table)) {
+            editor.getTransaction()
+                    .putUncertified(table.getDescriptorKey(), CatalogCodec.encodeRecord(table.getDefinition()));
+        } else if (table != null) {
             editor.putRecord(table.getDescriptorKey(), table.getDefinition());
-        } else if (catalog.findTable(name) != null) {
+        } else if (oldTable != null) {
             editor.removeRecord(CatalogKeys.encodeTableKey(name));
         }
     }

@@ -47,6 +47,7 @@ final class SchemaChangeRunner {
     private final BatchPacer pacer;
     private final PublicationWait publicationWait;
     private long committedBatchCount;
+    private long visitedRowCount;
     private long pauseNanos;
 
     SchemaChangeRunner(CatalogTransactions transactions, int groupId, LoadProbe loadProbe) {
@@ -55,6 +56,11 @@ final class SchemaChangeRunner {
         this.batchExecutor = new BatchExecutor(transactions.manager());
         this.pacer = new BatchPacer(loadProbe, Ticker.systemTicker());
         this.publicationWait = new PublicationWait(transactions);
+    }
+
+    /** Returns the number of rows that the last phase has visited, once this runner has seen its end. */
+    long getVisitedRowCount() {
+        return visitedRowCount;
     }
 
     /** Returns the number of batches that this runner has committed. */
@@ -209,6 +215,7 @@ final class SchemaChangeRunner {
                         .writeTo(transaction, changeId);
                 return true;
             }
+            visitedRowCount = progress == null ? 0 : progress.rowCount();
         }
         return false;
     }

@@ -3,6 +3,7 @@ package io.blipdb.sql.ddl.online;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -51,15 +52,17 @@ public final class SchemaChanges {
     }
 
     /**
-     * Executes a pending change, and throws its error if it fails.
+     * Executes a pending change and returns the number of rows that it has visited, or throws its error.
      *
      * @param interruptCheck runs between batches; if it throws an {@link SqlException}, the change is cancelled
      */
-    public static void finishChange(
+    @CanIgnoreReturnValue
+    public static long finishChange(
             CatalogTransactions transactions, int changeId, LoadProbe loadProbe, Runnable interruptCheck) {
+        var runner = new SchemaChangeRunner(transactions, changeId, loadProbe);
         Progress remainder;
         try {
-            executeSteps(new SchemaChangeRunner(transactions, changeId, loadProbe), interruptCheck);
+            executeSteps(runner, interruptCheck);
             remainder = transactions
                     .manager()
                     .<@Nullable Progress>executeBlocking(transaction ->
@@ -75,6 +78,7 @@ public final class SchemaChanges {
             Progress.Failure failure = remainder.failure();
             throw failure == null ? new SqlException(ErrorCode.QUERY_INTERRUPTED) : failure.toException();
         }
+        return runner.getVisitedRowCount();
     }
 
     static void publishTarget(CatalogEditor editor, Table table, SchemaChange change) {

@@ -276,4 +276,21 @@ class ValueMigrationTest {
 
         assertThat(tables.getTable("t").getDefinition().rulesVersion()).isEqualTo(RulesVersion.RELEASE_0_3);
     }
+
+    @Test
+    void verificationDoesNotFailAnOpenTransaction() {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n > 0), doubled INT AS (n * 2) STORED);
+                INSERT INTO t (id, n) VALUES (1, 1), (2, 2)""");
+        tables.rewriteTables(RulesVersion.RELEASE_0_3, record -> record);
+        tables.queueTables();
+        // A transaction that has requested a named lock is not replayed after a conflict.
+        client.execute("BEGIN; UPDATE t SET n = 5 WHERE id = 1; SELECT GET_LOCK('job', 0)");
+
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).isEmpty();
+        client.execute("COMMIT");
+        assertThat(client.query("SELECT doubled FROM t")).containsExactly("10", "4");
+    }
 }
