@@ -15,6 +15,8 @@ none, since a delta checked only its own guard. `HotCounterTest` showed them. Sa
   more likely late than early. After a wait it checks before it publishes again; otherwise n waiters would wake each other n^2 times.
 - An upgrade passes the increment lock of a holder that waits. No cycle can then lead through such a lock. The order is serial: the passing transaction commits first.
 
+The locks of a sale count as promised, like those of any `UPDATE`. At first they did not, and a routed session released them when its channel broke (`SaleMoveTest`).
+
 **Rejected, by reasoning only.**
 
 | Option | Why not |
@@ -28,4 +30,6 @@ none, since a delta checked only its own guard. `HotCounterTest` showed them. Sa
 
 **Inherent.** Two holders that each need the other's units deadlock: both have been answered, where InnoDB would have made the second wait at its first sale.
 
-**Cost.** A log round for a delta far from its guard. As a transaction's first statement, that round replaces the read barrier.
+**Cost.** A log round for a delta far from its guard. As a transaction's first statement, that round replaces the read barrier. `bench hot-event` with
+`GENERAL_ADMISSION`, three nodes and the clients on four shared cores: 1,677, 1,335, 1,409 and 1,787 sales/s, alternating with release 0.3.0 at 1,960, 2,159, 2,317 and 1,771.
+The machine was overloaded, and other changes lay between the builds. A sale with its order sends two lock requests instead of one; none was aborted.

@@ -330,7 +330,7 @@ public interface Transaction extends AutoCloseable {
     /** Makes SKIP_LOCKED skip every row whose lock the transaction does not hold yet, as the replay of a move needs. */
     void setSkipsUnheldRows(boolean skipsUnheldRows);
 
-    /** Keeps {@link LockMode#awaitsInserts} from waiting for uncommitted inserts, as every replay needs. */
+    /** Keeps {@link LockMode#awaitsInserts} from waiting for uncommitted inserts, and rollbacks from releasing locks, as every replay needs. */
     void setIgnoresOpenInserts(boolean ignoresOpenInserts);
 
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */

@@ -95,6 +95,10 @@ public final class LockOwner {
         isCopy = copy;
     }
 
+    public boolean isCopy() {
+        return isCopy;
+    }
+
     public void setCommitting(boolean committing) {
         isCommitting = committing;
     }

@@ -1,5 +1,7 @@
 package io.blipdb.replication.transaction;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.blipdb.replication.ColumnMask;
@@ -84,8 +86,9 @@ final class CounterReservations {
         Access heldLock = manager.findHeldReservation(settings.getLockOwner(), claim.lock());
         var attempt = new Attempt(
                 heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock), restart, nextStep);
-        if (heldLock != null && settings.ignoresOpenInserts()) {
-            // The client has the answer already, and the later reservations have respected it.
+        if ((heldLock != null || settings.getLockOwner().isCopy()) && settings.ignoresOpenInserts()) {
+            // The client has the answer already, and the later reservations have respected it. A copy relies on its
+            // original.
             attempt.recordUse();
             return nextStep.runStep();
         }
@@ -104,7 +107,11 @@ final class CounterReservations {
     /** It does not wait, since the release precedes later requests in the log. A replay may yet need those reservations. */
     void releaseUnusedLocks() {
         if (!unusedLocks.isEmpty() && !settings.ignoresOpenInserts()) {
-            var _ = manager.releaseProvisionalLocks(settings.getLockOwner(), List.copyOf(unusedLocks));
+            LockOwner owner = settings.getLockOwner();
+            List<Access> locks = unusedLocks.stream()
+                    .map(lock -> requireNonNullElse(manager.findHeldReservation(owner, lock), lock))
+                    .toList();
+            var _ = manager.releaseProvisionalLocks(owner, locks);
             unusedLocks.clear();
         }
     }
@@ -169,8 +176,10 @@ final class CounterReservations {
         CompletableFuture<@Nullable Void> publishReservation() {
             recordUse();
             List<Access> locks = listLocks(claim);
+            LockPurpose purpose =
+                    settings.getStatementKind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
-                    owner, locks, locks.subList(0, 1), LockPurpose.PROGRESS, settings.getLockWaitTimeoutNanos());
+                    owner, locks, locks.subList(0, 1), purpose, settings.getLockWaitTimeoutNanos());
             return continueAfter(grant == null ? null : snapshot.recordBarrier(grant), this::checkAllReservations);
         }
 
@@ -213,8 +222,7 @@ final class CounterReservations {
                     writeIndexesByLock.remove(claim.lock()) == null ? List.of() : List.of(claim.lock()),
                     LockPurpose.PROGRESS,
                     settings.getLockWaitTimeoutNanos());
-            // Only a copy gets no wait, and its original has the reservation.
-            return wait == null ? nextStep.runStep() : continueAfter(wait, this::checkEarlierReservations);
+            return continueAfter(wait, this::checkEarlierReservations);
         }
 
         /** The row has to include each commit that has released a reservation. */

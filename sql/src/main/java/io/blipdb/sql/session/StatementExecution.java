@@ -380,9 +380,12 @@ final class StatementExecution {
             transaction
                     .getTransaction()
                     .setSkipsUnheldRows(session.getMigration().isReplaying());
-            transaction.getTransaction().setIgnoresOpenInserts(request.findReplay() != null);
         } else if (!isCatalogCurrent && plan.readsCatalogWithoutSnapshot()) {
             refreshCatalog();
+        }
+        Transaction open = transaction.findTransaction();
+        if (open != null) {
+            open.setIgnoresOpenInserts(request.findReplay() != null);
         }
         needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker || predictsLongExecution;
         return Phase.EXECUTE;

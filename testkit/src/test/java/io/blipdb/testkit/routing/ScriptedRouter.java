@@ -117,6 +117,10 @@ final class ScriptedRouter {
         return () -> resumeActions.forEach(Runnable::run);
     }
 
+    void resetChannels() {
+        List.copyOf(router.getChannels()).forEach(SimulatedChannel::resetAtRouter);
+    }
+
     RouterStatus getStatus() {
         return router.getCore().getStatus();
     }
