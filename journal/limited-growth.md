@@ -38,4 +38,10 @@ The first 1,000 seeds of the changed simulator had seven failures, none of a saf
 | 481, 587, 619, 646, 967 | On a bare quorum, the limit withheld a newcomer's vote. | Intended. That phase exempts such a newcomer; the last phase, with all nodes, does not. |
 | 86, 579 | A founder was silent in the moment of the founding, so the cluster began at version 1, without the limit. | The founding uses the versions that came with the promises. |
 
+With those changes, seeds 1 to 5,000 passed. They hold only 503 rollbacks to before a change, so a temporary schedule put member changes into every seed.
+From seed 10,001 it passed 2,500 seeds with 1,534 such rollbacks. With the limit disabled, one of the first 700 violated `OneOrder`. Random faults thus reach this loss rarely, and the enumeration is the stronger evidence.
+
+Real processes grew from one member to five under load, replaced their sequencer, and resumed after a reboot of all beside an empty disk and a newcomer that had never run, without losing an acknowledged row.
+Beside two members of release 0.3.0, an upgraded one refused an addition, made a reweighting and a removal, and was downgraded again.
+
 The tests of the earlier waits first rewrote the version in a starting member's log, and 12 of 24 failed, because the store also holds a membership. They now run a cluster that really stays at the earlier version.

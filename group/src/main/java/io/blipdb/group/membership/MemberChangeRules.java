@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The rules that a new list of members must obey, whichever members are reachable. */
 final class MemberChangeRules {
     static final String GROWTH_LIMIT_REASON = "a minority of the new members, restored from volume snapshots of an"
-            + " earlier configuration, could serve without the later commits; if no snapshot or image of a current or"
+            + " earlier configuration, could serve without the later commits; if no snapshot or copy of a current or"
             + " former member's data volume exists, repeat the command with --confirm-no-earlier-snapshots";
 
     private MemberChangeRules() {}

@@ -26,7 +26,7 @@ public final class MemberCommand {
     static final class SnapshotOption {
         @Option(
                 names = "--confirm-no-earlier-snapshots",
-                description = "State that no snapshot or image of a current or former member's data volume exists,"
+                description = "State that no snapshot or copy of a current or former member's data volume exists,"
                         + " which lifts the growth limit. Backups do not count.")
         boolean excludesEarlierSnapshots;
     }

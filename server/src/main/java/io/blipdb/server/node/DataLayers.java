@@ -82,7 +82,7 @@ final class DataLayers implements Closeable {
                 logDirectory,
                 () -> spaceCheck.run(),
                 new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
-                WitnessFile.openWitness(config),
+                WitnessFile.openWitness(config, logDirectory),
                 config.resolveListenAddress(config.local().ports().peer()),
                 config.getCredentials().loadMutualTls());
         return closer.register(new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));

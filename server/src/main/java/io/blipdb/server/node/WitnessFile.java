@@ -37,11 +37,12 @@ public final class WitnessFile {
     }
 
     /** Fails for an unusable {@code runtime_dir}. If only the default is unusable, the node runs without a witness. */
-    static Witness openWitness(NodeConfig config) throws IOException {
+    static Witness openWitness(NodeConfig config, Path logDirectory) throws IOException {
         Path file = getPath(config);
         try {
             prepareDirectory(file.resolveSibling(""));
-            return new MappedWitness(file, VolumeAttachment.readId(config.dataDirectory()));
+            // A log directory that does not exist yet is created on the volume of the data directory.
+            return new MappedWitness(file, VolumeAttachment.readId(Files.exists(logDirectory) ? logDirectory : config.dataDirectory()));
         } catch (IOException e) {
             if (config.runtimeDirectory().isPresent()) {
                 throw e;

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.simulation;
 
+import io.blipdb.testkit.simulation.invariant.InvariantViolation;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.blipdb.testkit.simulation.ScriptedCluster.snapshotVolumes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +36,18 @@ class SimulatedGrowthLimitTest {
             assertRefused(test, requestFurtherMember(test), maxMemberCount);
 
             assertRestoredFoundersWait(test, snapshots, stoppedNodes);
+        }
+    }
+
+    @Test
+    void falseConfirmationLetsARestoredMinorityLoseCommits() {
+        try (var test = new ScriptedCluster(2)) {
+            List<NodeStorage> snapshots = snapshotVolumes(test.getNodes(0, 1));
+            test.addMembers(3, true);
+
+            assertThatThrownBy(() -> assertRestoredFoundersWait(test, snapshots, List.of()))
+                    .isInstanceOf(InvariantViolation.class)
+                    .hasMessageContaining("SequencerCompleteness");
         }
     }
 
