@@ -4,15 +4,18 @@ import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.DiscardedFile;
 import io.blipdb.group.log.LogDirectory;
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.server.admin.NodeControl;
 import io.blipdb.sql.metadata.WritesetText;
+import io.blipdb.storage.Mutation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the transactions in one {@link DiscardedFile}. */
@@ -71,7 +74,21 @@ final class DiscardedLogPrinter {
         if (Writeset.isWriteset(message)) {
             System.out.printf(
                     "seqno %d, from member id %d:%n", lastEntry.seqno(), Payloads.getOriginId(lastEntry.payload()));
-            text.describeWriteset(Writeset.decode(message));
+            Writeset writeset = Writeset.decode(message);
+            // A transaction can both create a table and fill it.
+            Predicate<Mutation> isCatalogChange =
+                    mutation -> Keys.getKeyspaceId(mutation.key()) == Keys.CATALOG_KEYSPACE_ID;
+            writeset.mutations().stream().filter(isCatalogChange).forEach(this::printMutation);
+            writeset.mutations().stream().filter(isCatalogChange.negate()).forEach(this::printMutation);
+            writeset.deltas().forEach(text::describeDelta);
+        }
+    }
+
+    private void printMutation(Mutation mutation) {
+        switch (mutation) {
+            case Mutation.Put put -> text.describeWrite(put.key(), put.copyValue());
+            case Mutation.Delete delete -> text.describeWrite(delete.key(), null);
+            case Mutation.DeleteRange range -> text.describeRangeDeletion(range.key());
         }
     }
 

@@ -42,7 +42,8 @@ public final class WitnessFile {
         try {
             prepareDirectory(file.resolveSibling(""));
             // A log directory that does not exist yet is created on the volume of the data directory.
-            return new MappedWitness(file, VolumeAttachment.readId(Files.exists(logDirectory) ? logDirectory : config.dataDirectory()));
+            return new MappedWitness(
+                    file, VolumeAttachment.readId(Files.exists(logDirectory) ? logDirectory : config.dataDirectory()));
         } catch (IOException e) {
             if (config.runtimeDirectory().isPresent()) {
                 throw e;

@@ -7,7 +7,6 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.certification.GuardedDelta;
-import io.blipdb.replication.certification.Writeset;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Column;
@@ -16,7 +15,6 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.executor.write.delta.RowDelta;
-import io.blipdb.storage.Mutation;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -64,20 +62,25 @@ public final class WritesetText {
         return records;
     }
 
-    public void describeWriteset(Writeset writeset) {
-        // A transaction can both create a table and fill it.
-        for (Mutation mutation : writeset.mutations()) {
-            if (Keys.getKeyspaceId(mutation.key()) == Keys.CATALOG_KEYSPACE_ID) {
-                describeCatalogChange(mutation);
-            }
-        }
-        for (Mutation mutation : writeset.mutations()) {
-            describeRowChange(mutation.key(), table -> describeMutation(table, mutation), mutation);
-        }
-        for (GuardedDelta delta : writeset.deltas()) {
+    /** {@code value} is null for a deletion. A table's definition must precede its rows. */
+    public void describeWrite(byte[] key, byte @Nullable [] value) {
+        if (Keys.getKeyspaceId(key) == Keys.CATALOG_KEYSPACE_ID) {
+            describeCatalogChange(key, value);
+        } else if (value == null) {
             describeRowChange(
-                    delta.key(), table -> describeDelta(table, delta), new Mutation.Put(delta.key(), delta.result()));
+                    key, null, table -> "delete %s %s".formatted(formatName(table), formatDeletedRow(table, key)));
+        } else {
+            describeRowChange(
+                    key, value, table -> "write %s %s".formatted(formatName(table), formatStoredRow(table, value)));
         }
+    }
+
+    public void describeRangeDeletion(byte[] firstKey) {
+        describeRowChange(firstKey, null, table -> "delete a range of rows of " + formatName(table));
+    }
+
+    public void describeDelta(GuardedDelta delta) {
+        describeRowChange(delta.key(), delta.result(), table -> formatDelta(table, delta));
     }
 
     @CanIgnoreReturnValue
@@ -88,10 +91,10 @@ public final class WritesetText {
     }
 
     /** Only tables are shown with their content, since other records can hold credentials. */
-    private void describeCatalogChange(Mutation mutation) {
-        String description = CatalogKeys.describeKey(mutation.key());
-        if (mutation instanceof Mutation.Put put && CatalogKeys.isTableKey(put.key())) {
-            Table table = addTable(put.copyValue());
+    private void describeCatalogChange(byte[] key, byte @Nullable [] value) {
+        String description = CatalogKeys.describeKey(key);
+        if (value != null && CatalogKeys.isTableKey(key)) {
+            Table table = addTable(value);
             output.accept("define table %s %s"
                     .formatted(
                             formatName(table),
@@ -99,12 +102,12 @@ public final class WritesetText {
                                     .map(Column::name)
                                     .toList())));
         } else if (description != null) {
-            output.accept((mutation instanceof Mutation.Put ? "define " : "drop ") + description);
+            output.accept((value == null ? "drop " : "define ") + description);
         }
     }
 
     /** Omits index entries and the internal keyspaces, which follow from the rows. */
-    private void describeRowChange(byte[] key, Function<Table, String> formatter, Mutation rawMutation) {
+    private void describeRowChange(byte[] key, byte @Nullable [] value, Function<Table, String> formatter) {
         int keyspaceId = Keys.getKeyspaceId(key);
         Table table = tablesByKeyspaceId.get(keyspaceId);
         if (table != null && table.getPrimaryIndex().keyspaceId() == keyspaceId) {
@@ -113,24 +116,12 @@ public final class WritesetText {
             output.accept("in a table or index that was since dropped or copied: key %s, %s"
                     .formatted(
                             ColumnText.formatHexadecimal(key),
-                            rawMutation instanceof Mutation.Put put
-                                    ? "value " + ColumnText.formatHexadecimal(put.copyValue())
-                                    : "deleted"));
+                            value == null ? "deleted" : "value " + ColumnText.formatHexadecimal(value)));
         }
     }
 
-    private String describeMutation(Table table, Mutation mutation) {
-        return switch (mutation) {
-            case Mutation.Put put ->
-                "write %s %s".formatted(formatName(table), formatStoredRow(table, put.copyValue()));
-            case Mutation.Delete delete ->
-                "delete %s %s".formatted(formatName(table), formatDeletedRow(table, delete.key()));
-            case Mutation.DeleteRange _ -> "delete a range of rows of " + formatName(table);
-        };
-    }
-
     /** Other transactions may have changed the same counters, so only the increments are certain. */
-    private static String describeDelta(Table table, GuardedDelta delta) {
+    private static String formatDelta(Table table, GuardedDelta delta) {
         String increments = delta.steps().stream()
                 .flatMap(step -> RowDelta.decode(step).steps().stream())
                 .flatMap(step -> step instanceof RowDelta.Increment increment

@@ -1,9 +1,8 @@
 package io.blipdb.testkit.simulation;
 
-import io.blipdb.testkit.simulation.invariant.InvariantViolation;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.blipdb.testkit.simulation.ScriptedCluster.snapshotVolumes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
@@ -11,6 +10,7 @@ import io.blipdb.group.StartMode;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import io.blipdb.testkit.simulation.invariant.InvariantViolation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -250,7 +250,7 @@ class SimulatedRollbackTest {
         ClusterProfile profile = createProfile(3, Long.MAX_VALUE);
         NodeStorage storage = commitWithoutHint(profile);
         try (var test = new ScriptedCluster(profile, Variant.PRODUCTION)) {
-            startHolder(test, storage);
+            startHolder(test, node -> node.replaceStorage(storage));
             SimulatedNode holder = test.cluster.getNode(0);
             test.simulation.awaitCondition("the holder has rejoined", holder::isPrimary);
 
@@ -264,7 +264,8 @@ class SimulatedRollbackTest {
 
     /** Returns the volume of a holder that lost power before its store or its hint had any of the lost commits. */
     private static NodeStorage commitWithoutHint(ClusterProfile profile) throws IOException {
-        NodeStorage storage = commitInOtherHistory(profile, SimulatedRollbackTest::commitWithStalledStore);
+        NodeStorage storage = commitInOtherHistory(profile, SimulatedRollbackTest::commitWithStalledStore)
+                .getStorage();
         storage.disk().deleteFile("hint");
         return storage;
     }
@@ -275,25 +276,23 @@ class SimulatedRollbackTest {
     }
 
     /**
-     * Returns the volume of node 0 after commits that only one other node shares. Simulations with one seed start alike, so
+     * Returns the stopped node 0 after commits that only one other node shares. Simulations with one seed start alike, so
      * for another one these commits were lost, which its own invariants would not allow.
      */
-    private static NodeStorage commitInOtherHistory(ClusterProfile profile, Consumer<ScriptedCluster> commitAction) {
+    private static SimulatedNode commitInOtherHistory(ClusterProfile profile, Consumer<ScriptedCluster> commitAction) {
         try (var test = new ScriptedCluster(profile, Variant.PRODUCTION)) {
             test.getFollowers().getLast().kill();
             commitAction.accept(test);
             test.cluster.getNode(0).losePower();
-            return test.cluster.getNode(0).getStorage().snapshotVolume();
+            return test.cluster.getNode(0);
         }
     }
 
     private static void assertHolderStops(ClusterProfile profile, Consumer<ScriptedCluster> commitAction) {
-        assertHolderStops(profile, commitInOtherHistory(profile, commitAction));
-    }
-
-    private static void assertHolderStops(ClusterProfile profile, NodeStorage storage) {
+        SimulatedNode lostHolder = commitInOtherHistory(profile, commitAction);
         try (var test = new ScriptedCluster(profile, Variant.PRODUCTION)) {
-            startHolder(test, storage);
+            // The holder may replay its own commits before it hears a peer, but must deliver nothing else.
+            startHolder(test, node -> node.replaceStorageByForeignVolume(lostHolder));
 
             assertThat(catchThrowable(() -> test.runForMillis(5000)))
                     .as("the holder stops")
@@ -302,14 +301,14 @@ class SimulatedRollbackTest {
         }
     }
 
-    /** Starts node 0 with {@code storage} after the others have continued in a new epoch. */
-    private static void startHolder(ScriptedCluster test, NodeStorage storage) {
+    /** Starts node 0 with the volume that {@code restoreAction} gives it, after the others have continued in a new epoch. */
+    private static void startHolder(ScriptedCluster test, Consumer<SimulatedNode> restoreAction) {
         SimulatedNode holder = test.cluster.getNode(0);
         holder.losePower();
         test.getNodes(1, 2).forEach(SimulatedNode::kill);
         test.getNodes(1, 2).forEach(test.cluster::startNode);
         test.runForMillis(8000);
-        holder.replaceStorage(storage);
+        restoreAction.accept(holder);
         test.cluster.startNode(holder);
     }
 
