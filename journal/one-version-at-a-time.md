@@ -57,9 +57,14 @@ The eviction needs all remaining members of 0.3.0 to have drained, and the upgra
 
 ## Measured
 
-Five nodes and two routers shared four cores of a busy machine, with eight clients that sold tickets. The figure is the slowest sale around the version change. No request failed.
+Five nodes and two routers shared four cores of a busy machine, with eight clients that sold tickets. The figure is the slowest sale around the version change. Each is one run, and no request failed.
 
 | The last two members of 0.3.0 | Slowest sale, s |
 |---|--:|
+| Stop, with short transactions | 1.5 |
 | Stop, while routed sessions hold named locks | 4.3 |
+| Stop, while a transaction stays open and holds a named lock (`drain_timeout` is 5 s) | 9.0 |
 | Are killed | 12.5 |
+
+The history check ran 44,683 operations of all its workloads, with schema changes, through such an upgrade with one crash. No routed client got an unexpected error or lost a lock, the longest
+gap between routed commits was 2.6 s, and the binary logs of all five members were equal byte for byte. Its three complaints were the direct clients of upgraded members, which get 1047 by design.

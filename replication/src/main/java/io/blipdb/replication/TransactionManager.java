@@ -1,7 +1,6 @@
 package io.blipdb.replication;
 
 import com.google.common.collect.SetMultimap;
-import io.blipdb.group.VersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -39,11 +38,6 @@ public interface TransactionManager {
      * whatever the node broadcasts afterwards is ordered under that version or a later one.
      */
     int getClusterVersion();
-
-    /** Returns whether every member reads the formats of cluster version 3. Once true, it stays true. */
-    default boolean hasReachedVersion3() {
-        return getClusterVersion() >= VersionRange.VERSION_3;
-    }
 
     int getLocalMemberId();
 

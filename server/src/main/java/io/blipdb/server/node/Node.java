@@ -161,6 +161,10 @@ public final class Node {
         ActivityCounter activity = new ActivityCounter();
         closer.register(WarmUp.start(config.dataDirectory().resolve("warm-up"), timeout, () -> {
             ReplicationStatus status = replica.getTransactionManager().getStatus();
+            if (status.state() == ReplicationStatus.State.AWAITING_UPGRADE) {
+                // It has no clients yet, and gets a full share of them at once.
+                return 0;
+            }
             return activity.recordSample(status.isReady(), runtime.getGroup().getStatus(), engine.getStatementCount());
         }));
     }

@@ -130,9 +130,6 @@ public interface StatementContext extends EvaluationContext {
     /** Extends a WRITE lock of this session on {@code oldName} to the name that the table is about to get. */
     void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName);
 
-    /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */
-    long executeNested(WriteStatement statement);
-
-    /** Like {@link #executeNested}, but inserts into the unpublished {@code newTable} within {@code editTransaction}. */
+    /** Executes {@code statement} on the unpublished {@code newTable} within {@code editTransaction}. Returns the row count. */
     long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement);
 }

@@ -397,11 +397,6 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public long executeNested(WriteStatement statement) {
-        return new NestedWrite(session, control, parameters).executeAndCommit(statement);
-    }
-
-    @Override
     public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) {
         return new NestedWrite(session, control, parameters).fillTable(editTransaction, newTable, statement);
     }

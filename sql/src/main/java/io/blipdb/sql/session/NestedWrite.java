@@ -1,7 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
@@ -25,16 +23,6 @@ final class NestedWrite implements ResultSink {
         this.parameters = parameters;
         this.session = session;
         this.control = control;
-    }
-
-    /** Returns the number of affected rows. Reads are not certified, or a copy of a busy table could never commit. */
-    long executeAndCommit(WriteStatement statement) {
-        SqlEngine engine = session.getEngine();
-        return BlockingTransactions.executeTransaction(
-                engine.getTransactionManager(), IsolationLevel.REPEATABLE_READ, transaction -> {
-                    executeIn(session.getState().getTemporaryTables().attachTo(transaction), statement, this);
-                    return rowCount;
-                });
     }
 
     /** Returns the number of rows that {@code statement} affects in {@code newTable}, which no catalog has yet. */

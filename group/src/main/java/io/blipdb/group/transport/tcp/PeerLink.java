@@ -165,13 +165,13 @@ final class PeerLink {
     }
 
     private String findRejection(Handshake handshake, String subject) {
-        if (!handshake.rejection().isEmpty()) {
-            return "refused by the peer: " + handshake.rejection();
-        }
         String versionMismatch =
                 handshake.findVersionMismatch(context.versions().get());
         if (!versionMismatch.isEmpty()) {
             return versionMismatch;
+        }
+        if (!handshake.rejection().isEmpty()) {
+            return "refused by the peer: " + handshake.rejection();
         }
         if (handshake.senderId() != neighborId
                 || handshake.receiverId() != context.localId()
