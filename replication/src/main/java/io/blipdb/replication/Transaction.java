@@ -2,7 +2,6 @@ package io.blipdb.replication;
 
 import com.google.common.primitives.Longs;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -148,12 +147,6 @@ public interface Transaction extends AutoCloseable {
      * releases such locks in the background, before the statement waits for something that the lock table does not know.
      */
     void releaseDefinitionLocks();
-
-    /**
-     * Maps keyspaces of the current statement to those from which their keys were copied. The statement waits for the
-     * locks that other transactions hold on its keys there.
-     */
-    void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds);
 
     /**
      * With true, the EXCLUSIVE reads of a statement also exclude the REFERENCED reads of other transactions, except where

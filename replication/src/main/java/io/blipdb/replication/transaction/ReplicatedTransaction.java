@@ -362,11 +362,6 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
-    public void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
-        settings.setFormerKeyspaceIds(formerKeyspaceIds);
-    }
-
-    @Override
     public void setExcludesReferences(boolean excludesReferences) {
         settings.setExcludesReferences(excludesReferences);
     }

@@ -1,15 +1,10 @@
 package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.ChildKeyspaces;
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.lock.LockOwner;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +21,6 @@ final class TransactionSettings {
     private boolean ignoresOpenInserts;
     private boolean excludesReferences;
     private ChildKeyspaces childKeyspaces = ChildKeyspaces.ALL;
-    private Map<Integer, List<Integer>> formerKeyspaceIds = Map.of();
     private StatementKind statementKind = StatementKind.QUERY;
 
     TransactionSettings(TransactionServices services, Executor executor) {
@@ -63,28 +57,6 @@ final class TransactionSettings {
 
     void setLockWaitTimeout(Duration timeout) {
         lockWaitTimeout = timeout;
-    }
-
-    void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
-        this.formerKeyspaceIds = formerKeyspaceIds;
-    }
-
-    boolean hasFormerKeyspaces() {
-        return !formerKeyspaceIds.isEmpty();
-    }
-
-    /** Returns {@code access} for each former keyspace of its index that may still have locks. */
-    List<Access> listFormerAccesses(Access access) {
-        if (formerKeyspaceIds.isEmpty()) {
-            return List.of();
-        }
-        List<Access> accesses = new ArrayList<>();
-        for (int keyspaceId : formerKeyspaceIds.getOrDefault(Keys.getKeyspaceId(access.key()), List.of())) {
-            if (services.locks().mayHaveLockInKeyspace(keyspaceId)) {
-                accesses.add(access.withKeyspaceId(keyspaceId));
-            }
-        }
-        return accesses;
     }
 
     boolean skipsUnheldRows() {

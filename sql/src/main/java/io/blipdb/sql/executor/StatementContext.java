@@ -114,9 +114,6 @@ public interface StatementContext extends EvaluationContext {
     /** Runs {@code creation} while new locks of LOCK TABLES on {@code table}, and new global read locks, wait. */
     void runBeforeNewTableLocks(QualifiedName table, Runnable creation);
 
-    /** Runs {@code action}, which completes the pending change of {@code table}, under a lock like that of LOCK TABLES. */
-    void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action);
-
     /** Returns whether the statement comes from a followed source, whose time zone may be unknown. */
     default boolean isFromSource() {
         return false;

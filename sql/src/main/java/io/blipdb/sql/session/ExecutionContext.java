@@ -619,12 +619,6 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action) {
-        getTableLocks()
-                .runWithLock(new TableUse(table, exclusive), getTableLockTimeout(), this::sleepInterruptibly, action);
-    }
-
-    @Override
     public boolean isFromSource() {
         return session.getClient() instanceof InternalSession;
     }

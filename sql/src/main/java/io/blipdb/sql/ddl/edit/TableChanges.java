@@ -4,7 +4,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import io.blipdb.replication.Keys;
-import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCodec;
@@ -63,13 +62,6 @@ final class TableChanges {
                     affectsRelatedTables(table.getQualifiedName()) ? relatedNames : Set.of(table.getQualifiedName()));
         }
         writtenNames.forEach(this::writeDescriptor);
-        if (newTables.isEmpty()) {
-            // The deletions wait only for the row locks that were taken since the last table copy.
-            oldTables.stream()
-                    .flatMap(table -> table.getIndexes().stream())
-                    .flatMap(index -> index.formerKeyspaceIds().stream())
-                    .forEach(keyspaceId -> transaction.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE));
-        }
         for (int keyspaceId : findReleasedIds(TableChanges::getKeyspaceIds)) {
             deleteKeyspace(transaction, keyspaceId);
         }

@@ -39,7 +39,6 @@ public final class TableLocks {
 
     private final NamedLockService service;
     private final CatalogTransactions catalogs;
-    private final Supplier<SessionLocks> ownerFactory;
     private final SessionLocks rows;
 
     /** Separate from {@link #rows}, because BEGIN and LOCK TABLES do not release it. */
@@ -59,9 +58,8 @@ public final class TableLocks {
             Runnable changeListener) {
         this.service = service;
         this.catalogs = catalogs;
-        ownerFactory = () -> new SessionLocks(service, connectionId, lockLossHandler, changeListener);
-        rows = ownerFactory.get();
-        globalRow = ownerFactory.get();
+        rows = new SessionLocks(service, connectionId, lockLossHandler, changeListener);
+        globalRow = new SessionLocks(service, connectionId, lockLossHandler, changeListener);
     }
 
     /**
@@ -202,37 +200,6 @@ public final class TableLocks {
     }
 
     /**
-     * Runs {@code action} under a lock on a table whose pending change this session has started. That change keeps other
-     * sessions from locking the table, so two statements cannot wait for each other's shared lock. If it has ended on
-     * another node, {@code action} runs without the lock. Throws error 1205 if row locks outlast {@code timeout}.
-     */
-    public void runWithLock(TableUse use, Duration timeout, Consumer<Duration> sleeper, Runnable action) {
-        SessionLocks owner = ownerFactory.get();
-        List<String> rowNames = List.of(getRowName(use));
-        BooleanSupplier attempt = () -> service.tryAcquireLocks(
-                rowNames,
-                owner,
-                rowWriter -> commitLockOfChangeAfterRowLocks(
-                        use, new RowLockGuard(catalogs.manager(), timeout, sleeper), rowWriter));
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        try {
-            while (!rows.holdsLock(getRowName(new TableUse(use.table(), true)))
-                    && !owner.acquireLocks(rowNames, attempt, () -> true, Duration.ZERO, sleeper)
-                    && catalogs.manager()
-                            .executeBlocking(transaction ->
-                                    isChanging(use, catalogs.cache().getCatalog(transaction)))) {
-                if (stopwatch.elapsed().compareTo(timeout) >= 0) {
-                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
-                }
-                sleeper.accept(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
-            }
-            action.run();
-        } finally {
-            owner.abandonLocks();
-        }
-    }
-
-    /**
      * Precedes a rename. If {@code oldName} has this session's WRITE lock, locks the new name too, unless a table has it.
      * Returns false after {@code timeout}.
      */
@@ -266,29 +233,6 @@ public final class TableLocks {
             rowWriter.accept(editor.getTransaction());
             return true;
         });
-    }
-
-    private boolean commitLockOfChangeAfterRowLocks(TableUse use, RowLockGuard guard, Consumer<Transaction> rowWriter) {
-        Catalog catalog = catalogs.cache().getLocalCatalog();
-        return isChanging(use, catalog)
-                && guard.runAfterRowLocks(List.of(use), catalog, () -> commitLockOfChange(use, rowWriter));
-    }
-
-    private boolean commitLockOfChange(TableUse use, Consumer<Transaction> rowWriter) {
-        return catalogs.withLockWaitTimeout(GUARDED_EDIT_TIMEOUT).executeEdit(editor -> {
-            Catalog catalog = editor.getOriginalCatalog();
-            if (!isChanging(use, catalog) || findExcludingLock(catalog, use) != null) {
-                return false;
-            }
-            editor.fenceWriters(catalog.getTable(use.table()));
-            rowWriter.accept(editor.getTransaction());
-            return true;
-        });
-    }
-
-    private static boolean isChanging(TableUse use, Catalog catalog) {
-        return catalog.getChangingTables().stream()
-                .anyMatch(table -> table.getQualifiedName().equals(use.table()));
     }
 
     public boolean hasLocks() {

@@ -13,7 +13,6 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -144,11 +143,6 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     @Override
     public void releaseDefinitionLocks() {
         replicated.releaseDefinitionLocks();
-    }
-
-    @Override
-    public void setFormerKeyspaceIds(Map<Integer, List<Integer>> formerKeyspaceIds) {
-        replicated.setFormerKeyspaceIds(formerKeyspaceIds);
     }
 
     @Override
