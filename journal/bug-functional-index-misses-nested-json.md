@@ -11,3 +11,5 @@
 **Cost.** Such a condition uses no functional index.
 
 **Test.** `MariaDbFollowerTest.functionalIndexThatNestsJsonAsAStringHidesNoRow`.
+
+**Replaced.** Such an index is now [refused](bug-migrated-json-nests-as-string.md), and one of an earlier release is not used: `JsonTextMigrationTest`.

@@ -17,3 +17,15 @@ An independent test also found it open for a validated column of another text ty
 and for a dump with `--skip-quote-names`, whose check lacks the required spelling (`jsonOfADumpWithoutQuotedNamesIsNestedAsADocument`).
 
 **Tests.** `MariaDbFollowerTest.jsonColumnIsNestedAsADocument` and `followedGeneratedColumnNestsJsonAsTheSourceDoes`; for the open part, `loadedGeneratedColumnNestsJsonAsTheSourceDoes` and `aliasOrUnionNestsJsonAsTheSourceDoes`.
+
+## Closed
+
+A boolean could not say that a definition has two meanings, so `JsonText` classifies a value as neutral, document, ambiguous or plain, and alternatives combine by the maximum.
+That gives MariaDB's answer for a `UNION` with `NULL` or a document, recursive queries and aliases. A flag in `SqlType` was not used: the property belongs to a check, and the type is stored.
+
+Nesting is 1235 for an ambiguous column, and in the expressions of a table. A dump keeps the ambiguity with a further pair of parentheses; otherwise its named check would silently become MySQL's.
+An earlier table with such an expression is reported by the [table migration](table-migration.md), like any other that no longer binds. A follower stops when a nested column changes between JSON and text.
+
+**Cost.** MySQL's own text with an unnamed lower-case `json_valid` check, or with any unnamed one of 0.2.0, is refused too when it is nested.
+
+**Tests.** `NestedJsonTextTest`, `JsonTextMigrationTest`, and `MariaDbFollowerTest.aliasOrUnionNestsJsonAsTheSourceDoes` and `changeOfANestedColumnBetweenJsonAndTextStopsReplication`.

@@ -19,10 +19,8 @@ final class MariaDbDifferences {
             "COMPRESSED is ignored; for the way back, set slave_type_conversions = ALL_NON_LOSSY on MariaDB",
             Pattern.compile(
                     "(?m)^(?! *(CONSTRAINT|longtext CHARACTER SET utf8mb4 COLLATE utf8mb4_bin) ).* CHECK \\(json_valid\\("),
-            "JSON_OBJECT, JSON_SET and similar functions nest a column with a json_valid check as a string, unless it is"
-                    + " LONGTEXT in utf8mb4_bin; use CAST(column AS JSON)",
-            Pattern.compile("(GENERATED ALWAYS AS|DEFAULT|CHECK) .*\\bjson_(object|array\\w*|set|insert|replace)\\("),
-            "in a generated column, default or check, JSON_OBJECT, JSON_SET and similar functions nest a JSON column as a string");
+            "JSON_OBJECT, JSON_SET and similar functions refuse to nest a column with a json_valid check, unless it is"
+                    + " LONGTEXT in utf8mb4_bin; use JSON_EXTRACT(column, '$')");
 
     private static final Pattern VIEW_HEADER = Pattern.compile("(?s)CREATE ALGORITHM=.*? VIEW [. ]*(\\(,*\\) *)?AS ");
     private static final Pattern WORD_OR_OPERATOR = Pattern.compile("\\w+|[^\\w\\s.,()]+");

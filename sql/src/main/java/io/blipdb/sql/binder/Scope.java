@@ -23,13 +23,8 @@ public interface Scope {
         return null;
     }
 
-    /** Returns whether {@code node} is a column or a bound subquery with {@link JsonTextOperands JSON text}. */
-    default boolean isJsonText(ExpressionNode node) {
-        return false;
-    }
-
-    /** Returns whether {@code node} is a column or a bound subquery of type JSON, without binding it again. */
-    default boolean hasJsonType(ExpressionNode node) {
-        return false;
+    /** Classifies {@code node} if it is a name or a bound subquery, without binding it again. */
+    default JsonText classifyJsonText(ExpressionNode node) {
+        return JsonText.PLAIN;
     }
 }

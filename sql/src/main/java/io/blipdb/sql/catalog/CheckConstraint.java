@@ -25,7 +25,7 @@ public record CheckConstraint(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean explicitlyNamed,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String originalName) {
     private static final Pattern JSON_CONDITION =
-            Pattern.compile("(?iU)\\(?json_valid\\((?:`((?:[^`]|``)+)`|([\\w$]+))\\)\\)?");
+            Pattern.compile("(?iU)\\({0,2}json_valid\\((?:`((?:[^`]|``)+)`|([\\w$]+))\\){1,3}");
 
     public CheckConstraint(
             String name,

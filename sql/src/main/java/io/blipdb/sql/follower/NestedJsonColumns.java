@@ -1,5 +1,10 @@
 package io.blipdb.sql.follower;
 
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.binder.table.TableExpressions;
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.binder.JsonTextColumns;
+import io.blipdb.sql.binder.JsonText;
 import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.parser.SourceDialect;
@@ -31,8 +36,10 @@ final class NestedJsonColumns {
             create.elements().forEach(columns::addElement);
         } else if (statement instanceof SchemaStatement.AlterTable alter) {
             List<AlterAction> actions = DefinitionCheck.listActions(alter);
-            columns.addRetainedColumns(tableLookup.apply(alter.name()), actions);
+            Table table = tableLookup.apply(alter.name());
+            columns.addRetainedColumns(table, actions);
             actions.forEach(columns::addAction);
+            columns.requireUnchangedNesting(table, actions);
         }
         return columns.expressions.stream()
                 .flatMap(stored ->
@@ -44,7 +51,7 @@ final class NestedJsonColumns {
         for (int position = 0; position < table.getColumns().size(); position++) {
             String oldName = table.getColumns().get(position).name();
             String newName = oldName;
-            boolean isJson = JsonTextOperands.isJsonTextColumn(table, position);
+            boolean isJson = JsonTextColumns.classifyColumn(table, position) == JsonText.DOCUMENT;
             for (AlterAction action : actions) {
                 switch (action) {
                     case AlterAction.RenameColumn rename
@@ -57,6 +64,44 @@ final class NestedJsonColumns {
             }
             if (isJson) {
                 jsonColumnNames.add(newName);
+            }
+        }
+    }
+
+    /** A column that stops being JSON would still be nested as a document by the JSON_EXTRACT that an earlier definition got. */
+    private void requireUnchangedNesting(Table table, List<AlterAction> actions) {
+        Set<String> replacedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> textNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (AlterAction action : actions) {
+            if (action instanceof AlterAction.DropColumn drop) {
+                replacedNames.add(drop.name());
+            } else if (action instanceof AlterAction.ChangeColumn change) {
+                replacedNames.add(change.oldName());
+                int position = table.findColumnPosition(change.oldName());
+                if (position >= 0
+                        && JsonTextColumns.classifyColumn(table, position).isValidatedText()
+                        && !jsonColumnNames.contains(change.column().name())) {
+                    textNames.add(change.oldName());
+                }
+            }
+        }
+        Stream<String> retainedExpressions = Stream.concat(
+                table.getColumns().stream()
+                        .filter(column -> !replacedNames.contains(column.name()))
+                        .flatMap(column -> Stream.ofNullable(column.source().expression())),
+                table.getChecks().stream().map(CheckConstraint::expression));
+        for (ExpressionNode node : retainedExpressions
+                .flatMap(text -> TableExpressions.listNodes(text).stream())
+                .toList()) {
+            if (node instanceof ExpressionNode.FunctionCall call
+                    && call.name().equalsIgnoreCase("json_extract")
+                    && call.arguments().getFirst() instanceof ColumnReference column
+                    && textNames.contains(column.name())
+                    && call.arguments().getLast() instanceof ExpressionNode.Literal path
+                    && "$".equals(path.value())) {
+                throw SqlException.unsupported(
+                        "changing the JSON column %1$s, which an expression nests, to another type; change it here, replace JSON_EXTRACT(%1$s, '$') by %1$s, and skip the transaction"
+                                .formatted(column.name()));
             }
         }
     }

@@ -2,7 +2,7 @@ package io.blipdb.sql.metadata;
 
 import static java.util.stream.Collectors.joining;
 
-import io.blipdb.sql.binder.JsonTextOperands;
+import io.blipdb.sql.binder.JsonTextColumns;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Database;
@@ -119,7 +119,7 @@ public final class CreateStatementText {
 
     private static String formatCheck(CheckConstraint check, Table table) {
         return "CONSTRAINT " + SqlQuoting.quoteIdentifier(check.name()) + " CHECK ("
-                + JsonTextOperands.formatDumpedCondition(check, table) + ")"
+                + JsonTextColumns.formatDumpedCondition(check, table) + ")"
                 + (check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
     }
 

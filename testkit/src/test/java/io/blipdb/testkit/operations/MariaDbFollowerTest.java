@@ -1,5 +1,6 @@
 package io.blipdb.testkit.operations;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -264,17 +265,18 @@ class MariaDbFollowerTest {
         assertEqualRows("SELECT list FROM shop.sale");
     }
 
-    @Test
-    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
-    void loadedGeneratedColumnNestsJsonAsTheSourceDoes() throws Exception {
-        String definition =
-                "CREATE TABLE shop.sale (details LONGTEXT COLLATE utf8mb4_bin CHECK (json_valid(details)), list TEXT AS (JSON_ARRAY(details)))";
-        String insert = "INSERT INTO shop.sale (details) VALUES ('{}')";
-        executeSql(followed.getNode(), definition);
-        executeSql(followed.getNode(), insert);
-        followScript("SET sql_log_bin = 0; %s; %s".formatted(definition, insert));
+    @ParameterizedTest
+    @CsvSource({"JSON, TEXT, replace JSON_EXTRACT(details", "TEXT, JSON, use JSON_EXTRACT(column"})
+    void changeOfANestedColumnBetweenJsonAndTextStopsReplication(String oldType, String newType, String expectedMessage)
+            throws Exception {
+        followScript(
+                "CREATE TABLE shop.sale (details %s, list TEXT AS (JSON_ARRAY(details))); INSERT INTO shop.sale (details) VALUES ('{}')"
+                        .formatted(oldType));
+        followScript("ALTER TABLE shop.sale MODIFY details " + oldType + " COMMENT 'same type'");
+        List<String> rows = executeSql(followed.getNode(), "SELECT * FROM shop.sale");
 
-        assertEqualRows("SELECT list FROM shop.sale");
+        assertScriptStopsReplication("ALTER TABLE shop.sale MODIFY details " + newType, expectedMessage);
+        assertThat(executeSql(followed.getNode(), "SELECT * FROM shop.sale")).isEqualTo(rows);
     }
 
     @ParameterizedTest
@@ -379,11 +381,18 @@ class MariaDbFollowerTest {
     @ValueSource(
             strings = {
                 "SELECT details AS list FROM shop.sale HAVING JSON_DEPTH(JSON_ARRAY(list)) = 3",
-                "SELECT note AS details FROM shop.sale HAVING JSON_DEPTH(JSON_ARRAY(details)) = 2",
+                "SELECT details FROM shop.sale HAVING JSON_DEPTH(JSON_ARRAY(details)) = 3",
+                "SELECT MAX(details) AS list FROM shop.sale HAVING JSON_DEPTH(JSON_ARRAY(list)) = 3",
+                "SELECT details AS list, (SELECT CONCAT(JSON_ARRAY(list))) FROM shop.sale",
+                "SELECT CONCAT(JSON_ARRAY(details)) FROM (SELECT NULL AS details UNION ALL SELECT details FROM shop.sale) united",
+                "SELECT CONCAT(JSON_ARRAY(details)) FROM (SELECT details FROM shop.sale UNION ALL SELECT JSON_ARRAY(2)) united",
+                "SELECT CONCAT(JSON_ARRAY(details)) FROM (SELECT details FROM shop.sale UNION ALL SELECT note FROM shop.sale) united",
+                "WITH RECURSIVE part AS (SELECT details, 1 AS n FROM shop.sale UNION ALL SELECT CONCAT(JSON_ARRAY(details)), 2 FROM part WHERE n = 1) SELECT details FROM part",
+                "WITH RECURSIVE part AS (SELECT details FROM shop.sale UNION SELECT note FROM part, shop.sale) SELECT CONCAT(JSON_ARRAY(details)) FROM part",
+                "WITH RECURSIVE part AS (SELECT note FROM shop.sale UNION SELECT details FROM part, shop.sale) SELECT CONCAT(JSON_ARRAY(note)) FROM part",
                 "SELECT CONCAT(JSON_ARRAY(details)) FROM (SELECT details FROM shop.sale UNION ALL SELECT NULL) united",
                 "WITH RECURSIVE part AS (SELECT details FROM shop.sale UNION SELECT details FROM part) SELECT CONCAT(JSON_ARRAY(details)) FROM part"
             })
-    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
     void aliasOrUnionNestsJsonAsTheSourceDoes(String query) throws Exception {
         assertEqualRowsOfJsonAndText(query);
     }
@@ -401,24 +410,12 @@ class MariaDbFollowerTest {
                 "CREATE TABLE sale (details TEXT CHECK (JSON_VALID(details)))",
                 "CREATE TABLE sale (details JSON); ALTER TABLE sale CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci"
             })
-    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the follower's rows")
-    void jsonOfAnotherTextTypeIsNestedAsADocument(String script) throws Exception {
+    void jsonOfAnotherTextTypeIsNestedOnlyExplicitly(String script) throws Exception {
         followScript("USE shop; " + script + "; INSERT INTO sale VALUES ('{}')");
 
-        assertEqualRows("SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "migrated_json_nests_as_string", message = "the nested document")
-    void jsonOfADumpWithoutQuotedNamesIsNestedAsADocument() throws Exception {
-        executeSql(
-                followed.getNode(),
-                "CREATE TABLE shop.sale (details longtext COLLATE utf8mb4_bin CHECK (json_valid(details)))");
-        executeSql(followed.getNode(), "INSERT INTO shop.sale VALUES ('{}')");
-
-        assertThat(executeSql(followed.getNode(), "SELECT CONCAT(JSON_ARRAY(details)) FROM shop.sale"))
-                .as("the nested document")
-                .containsExactly("[{}]");
+        assertThatThrownBy(() -> executeSql(followed.getNode(), "SELECT JSON_ARRAY(details) FROM shop.sale"))
+                .hasMessageContaining("use JSON_EXTRACT(column, '$')");
+        assertEqualRows("SELECT CONCAT(JSON_ARRAY(JSON_EXTRACT(details, '$'), CONCAT(details))) FROM shop.sale");
     }
 
     /** The log has the same event as for the permanent table. */
@@ -487,16 +484,8 @@ class MariaDbFollowerTest {
                 "has another name here");
     }
 
-    @Test
-    void functionalIndexThatNestsJsonAsAStringHidesNoRow() throws Exception {
-        followScript("CREATE TABLE shop.sale (details JSON); INSERT INTO shop.sale VALUES ('[1]')");
-        executeSql(followed.getNode(), "CREATE INDEX by_depth ON shop.sale ((JSON_DEPTH(JSON_ARRAY(details))))");
-
-        assertEqualRows("SELECT COUNT(*) FROM shop.sale WHERE JSON_DEPTH(JSON_ARRAY(details)) = 3");
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"JSON_ARRAY(details)", "JSON_VALUE(details, '$[0]')"})
+    @ValueSource(strings = {"JSON_ARRAY(JSON_EXTRACT(details, '$'))", "JSON_VALUE(details, '$[0]')"})
     void otherValueOfAVirtualColumnStopsReplicationUntilItIsStored(String expression) throws Exception {
         followScript("CREATE TABLE shop.sale (details JSON, computed TEXT AS (%s))".formatted(expression));
 

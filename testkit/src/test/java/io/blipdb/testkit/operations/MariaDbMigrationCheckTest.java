@@ -21,6 +21,7 @@ class MariaDbMigrationCheckTest {
                     CREATE TABLE shop.mail (body TEXT COMPRESSED);
                     CREATE TABLE shop.cart (document JSON);
                     CREATE TABLE shop.sale (document TEXT CHECK (JSON_VALID(document)));
+                    CREATE TABLE shop.bundle (document JSON, list TEXT AS (JSON_ARRAY(document)));
                     CREATE VIEW shop.label AS SELECT 'json_value(' AS json_text;
                     CREATE VIEW shop.message (text) AS SELECT body FROM shop.mail LIMIT 5;
                     CREATE VIEW shop.numeric_mail AS SELECT body FROM shop.mail WHERE body = 1;
@@ -42,6 +43,7 @@ class MariaDbMigrationCheckTest {
             assertThat(findings)
                     .filteredOn(finding -> finding.contains("`shop`."))
                     .containsExactlyInAnyOrder(
+                            "FAILS table `shop`.`bundle`",
                             "DIFFERS table `shop`.`mail`",
                             "DIFFERS table `shop`.`sale`",
                             "DIFFERS view `shop`.`flag`",

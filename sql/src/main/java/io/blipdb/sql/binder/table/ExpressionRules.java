@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder.table;
 
+import io.blipdb.sql.binder.JsonTextColumns;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
@@ -26,11 +27,13 @@ public final class ExpressionRules {
             String text = column.source().expression();
             if (text != null) {
                 checkColumnExpression(table, column, text);
+                JsonTextColumns.checkTableExpression(text, table);
             }
         }
         for (CheckConstraint check : table.getChecks()) {
             if (check.isDeclared()) {
                 checkCondition(table, check);
+                JsonTextColumns.checkTableExpression(check.expression(), table);
             } else if (findDependency(table.getColumns(), check.expression()) != Dependency.NONE) {
                 throw SqlException.unsupported("a nondeterministic expression in a partition definition");
             }

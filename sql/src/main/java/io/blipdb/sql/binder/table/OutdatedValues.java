@@ -108,7 +108,7 @@ public final class OutdatedValues {
 
     public static @Nullable SqlException findBindingError(String expression, Table table) {
         try {
-            TableExpressions.bindText(expression, table.getColumns());
+            TableExpressions.bindDefinition(expression, table);
             return null;
         } catch (SqlException refusal) {
             return refusal;

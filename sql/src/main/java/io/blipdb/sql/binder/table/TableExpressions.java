@@ -1,5 +1,7 @@
 package io.blipdb.sql.binder.table;
 
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.binder.JsonTextColumns;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.DefinerFunctions;
@@ -47,14 +49,20 @@ public final class TableExpressions {
         return bindText(Objects.requireNonNull(column.source().expression()), scope);
     }
 
-    public static Expression bindOrDeferError(Column column, List<Column> columns) {
-        return bindOrDeferError(Objects.requireNonNull(column.source().expression()), columns);
+    /** Binds an expression of the definition of {@code table}. */
+    public static Expression bindDefinition(String text, Table table) {
+        JsonTextColumns.checkTableExpression(text, table);
+        return bindText(text, table.getColumns());
     }
 
-    /** Like {@link #bindText}, but {@code text} of an earlier release that this one refuses fails only when it is evaluated. */
-    public static Expression bindOrDeferError(String text, List<Column> columns) {
+    public static Expression bindOrDeferError(Column column, Table table) {
+        return bindOrDeferError(Objects.requireNonNull(column.source().expression()), table);
+    }
+
+    /** Like {@link #bindDefinition}, but {@code text} of an earlier release that this one refuses fails only when it is evaluated. */
+    public static Expression bindOrDeferError(String text, Table table) {
         try {
-            return bindText(text, columns);
+            return bindDefinition(text, table);
         } catch (SqlException refusal) {
             // The operand keeps the expression from being folded.
             return Derivation.of(SqlType.BIGINT).build(List.of(new RowValue(0, SqlType.BIGINT, true)), (_, _) -> {

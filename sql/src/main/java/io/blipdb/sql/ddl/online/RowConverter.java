@@ -285,7 +285,7 @@ public final class RowConverter {
                                         || ((column.isGenerated() || sourcePosition < 0)
                                                 && changes.needsNewValues(column)))));
         Expression expression =
-                text != null && computed ? TableExpressions.bindOrDeferError(column, target.getColumns()) : null;
+                text != null && computed ? TableExpressions.bindOrDeferError(column, target) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, changes.getMissingValue(column));
     }
 

@@ -60,7 +60,7 @@ final class RowValidator {
             if (check.enforced() && canFail) {
                 violationsByCheck.put(
                         check,
-                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target.getColumns()));
+                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target));
                 TableExpressions.findColumnNames(check.expression())
                         .forEach(name -> readPositions.set(target.findColumnPosition(name)));
             }

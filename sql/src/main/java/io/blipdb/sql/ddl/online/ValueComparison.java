@@ -99,7 +99,7 @@ final class ValueComparison {
         for (CheckConstraint check : target.getChecks()) {
             if (check.enforced() && !SessionDependencies.dependsOnSession(check.expression(), target)) {
                 Expression violation =
-                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target.getColumns());
+                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target);
                 rules.add(new Rule(
                         check.expression(), (row, context) -> !violation.isTrue(row, context), check::createViolation));
             }
@@ -116,7 +116,7 @@ final class ValueComparison {
 
     private void addColumn(Column column, Supplier<SqlException> errorFactory) {
         int position = target.getColumns().indexOf(column);
-        Expression expression = TableExpressions.bindOrDeferError(column, target.getColumns());
+        Expression expression = TableExpressions.bindOrDeferError(column, target);
         var assigner = new ColumnAssigner(column.name(), column.type());
         RowTest test = (row, context) -> {
             Object value = assigner.assign(expression.evaluate(row, context), expression.type(), 1, context);

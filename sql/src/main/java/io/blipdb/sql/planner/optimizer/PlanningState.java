@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.binder.JsonText;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -38,7 +39,7 @@ public final class PlanningState {
     private final BitSet fixedOrderBlockIds = new BitSet();
     private final BitSet unroundedSlots = new BitSet();
     private final BitSet explicitCollationSlots = new BitSet();
-    private final BitSet jsonTextSlots = new BitSet();
+    private final Map<Integer, JsonText> jsonTextsBySlot = new HashMap<>();
     private final BitSet aggregateOutputSlots = new BitSet();
     private final BitSet extremumOutputSlots = new BitSet();
     private final Map<Integer, Collation> indexedCollationsBySlot = new HashMap<>();
@@ -212,9 +213,15 @@ public final class PlanningState {
         return explicitCollationSlots;
     }
 
-    /** Returns the slots of the query columns that pass on MariaDB's JSON text. */
-    public BitSet getJsonTextSlots() {
-        return jsonTextSlots;
+    /** Classifies the {@code column} of a query. */
+    public JsonText getJsonText(RowValue column) {
+        return jsonTextsBySlot.getOrDefault(column.index(), JsonText.ofType(column.type()));
+    }
+
+    public void setJsonText(int slot, JsonText text) {
+        if (text.isValidatedText()) {
+            jsonTextsBySlot.put(slot, text);
+        }
     }
 
     /** Declares that the rows of {@code block} go to the client. */

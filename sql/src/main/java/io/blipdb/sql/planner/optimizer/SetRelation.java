@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -85,6 +86,9 @@ public final class SetRelation implements Relation {
                             null),
                     state.allocateSlot(),
                     strongest == Coercibility.NUMERIC ? Coercibility.LITERAL : strongest));
+            state.setJsonText(
+                    columns.getLast().slot(),
+                    values.stream().map(state::getJsonText).reduce(JsonText.NEUTRAL, JsonText::combineWith));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.binder.JsonTextColumns;
+import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -8,7 +10,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.DefinerFunctions;
 import io.blipdb.sql.binder.ExpressionBinder;
-import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
@@ -299,35 +300,35 @@ class BlockScope implements Scope {
     }
 
     @Override
-    public boolean isJsonText(ExpressionNode node) {
-        if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
-            return subqueries.returnsJsonText(query);
-        }
-        if (node instanceof ExpressionNode.InsertedValue(ColumnReference column)) {
-            return isJsonText(column);
-        }
-        List<TableColumn> matches = findMatches(node);
+    public JsonText classifyJsonText(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.ScalarSubquery(Query query) -> subqueries.classifyJsonText(query);
+            case ExpressionNode.InsertedValue(ColumnReference column) -> classifyJsonText(column);
+            case ColumnReference reference -> {
+                for (BlockScope scope = this; scope != null; scope = scope.environment.outerScope()) {
+                    JsonText text = scope.classifyLocalName(reference, !scope.equals(this));
+                    if (text != null) {
+                        yield text;
+                    }
+                }
+                yield JsonText.PLAIN;
+            }
+            default -> JsonText.PLAIN;
+        };
+    }
+
+    /** Classifies a name of this block, or returns null if it has none such. */
+    @Nullable
+    JsonText classifyLocalName(ColumnReference reference, boolean isInSubquery) {
+        List<TableColumn> matches = findMatches(reference);
         if (matches.isEmpty()) {
-            return environment.outerScope() != null && environment.outerScope().isJsonText(node);
+            return null;
         }
         TableColumn column = matches.getFirst();
         Table table = column.table().getTable();
         return table == null
-                ? getState().getJsonTextSlots().get(column.toValue().index())
-                : JsonTextOperands.isJsonTextColumn(table, column.position());
-    }
-
-    @Override
-    public boolean hasJsonType(ExpressionNode node) {
-        Conjunct.Operand subquery = boundSubqueries.get(node);
-        if (subquery != null) {
-            return subquery.expression().type().kind() == TypeKind.JSON;
-        }
-        List<TableColumn> matches =
-                findMatches(node instanceof ExpressionNode.InsertedValue(ColumnReference column) ? column : node);
-        return matches.isEmpty()
-                ? environment.outerScope() != null && environment.outerScope().hasJsonType(node)
-                : matches.getFirst().getDescription().type().kind() == TypeKind.JSON;
+                ? getState().getJsonText(column.toValue())
+                : JsonTextColumns.classifyColumn(table, column.position());
     }
 
     /** In WHERE, MySQL's IS NULL also finds the zero date in a DATE or DATETIME column that is NOT NULL. */

@@ -148,7 +148,11 @@ final class CommonTableBinder {
             state.disableRounding(step instanceof Query query ? query : new Query(null, step, List.of(), null));
             queries.markDependencies(enclosingScope, Dependencies.NONE);
             List<RelationColumn> columns = resolveColumns(uniteAnchors(0)).stream()
-                    .map(column -> column.copyAsNullable(state.allocateSlot()))
+                    .map(column -> {
+                        int slot = state.allocateSlot();
+                        state.setJsonText(slot, state.getJsonText(column.toValue()));
+                        return column.copyAsNullable(slot);
+                    })
                     .toList();
             FrameSlots slots = FrameSlots.ofColumns(Lists.transform(columns, RelationColumn::toValue));
             return new ComputedRelation(

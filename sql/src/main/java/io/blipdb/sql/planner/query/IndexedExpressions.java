@@ -2,7 +2,6 @@ package io.blipdb.sql.planner.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.catalog.Column;
@@ -51,7 +50,6 @@ record IndexedExpressions(BlockScope scope) {
                 && !OutdatedValues.mayBeOutdated(column, requireNonNull(source.getTable()))
                 && !SessionDependencies.dependsOnTimeZone(column, requireNonNull(source.getTable()))
                 && SessionDependencies.findSettings(column).isEmpty()
-                && !ExpressionNodes.containsMatch(node, new JsonTextOperands(scope)::nestsJsonText)
                 && hasSameOrder(scope.bindExpression(node).type(), column.type());
     }
 

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the queries of one statement. It knows which blocks are being bound, and so which of them are correlated. */
@@ -164,15 +163,7 @@ public final class QueryBinder {
             operands.add(removeOrder(
                     bindBody(operand, environment, operands.isEmpty() ? type : Explanation.SelectType.UNION)));
         }
-        var result = new SetRelation(state, operation.operator(), operands, chain.distinctCount);
-        BitSet jsonTextSlots = state.getJsonTextSlots();
-        IntStream.range(0, result.getColumns().size())
-                .filter(position -> operands.stream()
-                        .allMatch(operand -> jsonTextSlots.get(
-                                operand.getColumns().get(position).slot())))
-                .forEach(position ->
-                        jsonTextSlots.set(result.getColumns().get(position).slot()));
-        return result;
+        return new SetRelation(state, operation.operator(), operands, chain.distinctCount);
     }
 
     private Relation bindValueRows(QueryBody.ValueRows values, BlockScope scope) {

@@ -145,9 +145,8 @@ final class SelectList {
                 && expression.type().isString()) {
             scope.getState().getExplicitCollationSlots().set(slot);
         }
-        if (JsonTextOperands.isJsonTextType(expression.type())
-                && new JsonTextOperands(scope).isJsonText(nodes.get(outputs.size()))) {
-            scope.getState().getJsonTextSlots().set(slot);
+        if (expression.type().isString()) {
+            scope.getState().setJsonText(slot, new JsonTextOperands(scope).classifyValue(nodes.get(outputs.size())));
         }
         if (expression.coercibility().yieldsToColumn() && (bound.dependencies() & Dependencies.COMPUTED) == 0) {
             scope.getIndexedCollations().recordOutput(nodes.get(outputs.size()), bound, slot);

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.binder.JsonTextOperands;
+import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
@@ -76,12 +78,7 @@ final class SelectScope extends BlockScope {
     @Override
     @Nullable
     Expression bindLocalName(ColumnReference reference, boolean isInSubquery) {
-        boolean seesAliases = !isExpandingAlias
-                && switch (getClause()) {
-                    case GROUP_BY, HAVING, WINDOW, ORDER_BY -> true;
-                    case SELECT_LIST -> isInSubquery;
-                    case FROM, ON, WHERE, VALUES -> false;
-                };
+        boolean seesAliases = seesAliases(isInSubquery);
         if (seesAliases && getClause() == Clause.HAVING && !groups.isInAggregate()) {
             // In a block without groups, a subquery sees the columns before the select items.
             Expression ungrouped = isInSubquery
@@ -94,6 +91,35 @@ final class SelectScope extends BlockScope {
         Expression column = super.bindLocalName(reference, isInSubquery);
         int index = column == null && seesAliases ? items.findItem(reference) : -1;
         return index < 0 ? column : expandAlias(index);
+    }
+
+    private boolean seesAliases(boolean isInSubquery) {
+        return !isExpandingAlias
+                && switch (getClause()) {
+                    case GROUP_BY, HAVING, WINDOW, ORDER_BY -> true;
+                    case SELECT_LIST -> isInSubquery;
+                    case FROM, ON, WHERE, VALUES -> false;
+                };
+    }
+
+    @Override
+    @Nullable
+    JsonText classifyLocalName(ColumnReference reference, boolean isInSubquery) {
+        JsonText column = super.classifyLocalName(reference, isInSubquery);
+        boolean mayHideColumn = getClause() == Clause.HAVING
+                && !groups.isInAggregate()
+                && groups.getKeyNodes().stream().noneMatch(key -> mayDenote(reference, key));
+        int index = seesAliases(isInSubquery) && (column == null || mayHideColumn) ? items.findItem(reference) : -1;
+        if (index < 0) {
+            return column;
+        }
+        isExpandingAlias = true;
+        JsonText item = new JsonTextOperands(this).classifyValue(items.getNodes().get(index));
+        isExpandingAlias = false;
+        // The name still denotes the column in an enclosed aggregate or subquery.
+        return column != null && column != item && (column.isValidatedText() || item.isValidatedText())
+                ? JsonText.AMBIGUOUS
+                : item;
     }
 
     /** Outside aggregates, HAVING sees only the GROUP BY columns and then the select items. */

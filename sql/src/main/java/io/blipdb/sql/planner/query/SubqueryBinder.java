@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import java.util.Map;
+import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -38,7 +40,7 @@ final class SubqueryBinder {
     private final IdentityHashMap<Query, SubqueryPlanner> planners = new IdentityHashMap<>();
     private final Set<Query> semiJoins = Sets.newIdentityHashSet();
     private final IdentityHashMap<Query, SetRelation> unions = new IdentityHashMap<>();
-    private final Set<Query> jsonTextQueries = Sets.newIdentityHashSet();
+    private final IdentityHashMap<Query, JsonText> jsonTextsByQuery = new IdentityHashMap<>();
     private boolean isBindingSemiJoin;
     private boolean requiresMaterialization;
     private boolean comparesAssignedVariable;
@@ -136,9 +138,9 @@ final class SubqueryBinder {
         return requireNonNull(planners.get(query));
     }
 
-    /** Returns whether the already bound {@code query} passes on MariaDB's JSON text. */
-    boolean returnsJsonText(Query query) {
-        return jsonTextQueries.contains(query);
+    /** Classifies the result of the already bound {@code query}. */
+    JsonText classifyJsonText(Query query) {
+        return jsonTextsByQuery.getOrDefault(query, JsonText.PLAIN);
     }
 
     /** Only a subquery without tables keeps an ENUM or SET, or a truth value, which in JSON is a boolean. */
@@ -244,11 +246,8 @@ final class SubqueryBinder {
         if (bound.value() instanceof SetRelation union && union.isUnion()) {
             unions.put(query, union);
         }
-        if (scope.getState()
-                .getJsonTextSlots()
-                .get(bound.value().getColumns().getFirst().slot())) {
-            jsonTextQueries.add(query);
-        }
+        jsonTextsByQuery.put(
+                query, scope.getState().getJsonText(bound.value().getColumns().getFirst().toValue()));
         boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
         comparesAssignedVariable &= isCorrelated;
         if (isCorrelated && bound.value().dependsOnRowOrder()) {

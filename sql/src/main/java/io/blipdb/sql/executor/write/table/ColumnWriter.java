@@ -37,7 +37,7 @@ public final class ColumnWriter {
         this.constantDefault = isRequired() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault();
         this.sourceExpression = column.source().expression() == null
                 ? null
-                : TableExpressions.bindOrDeferError(column, table.getColumns());
+                : TableExpressions.bindOrDeferError(column, table);
         this.onUpdateExpression = bindOptionalText(column.onUpdateExpression(), table);
     }
 

@@ -83,7 +83,7 @@ public final class RowRules {
 
     private static BoundCheck bindCheck(CheckConstraint check, Table table) {
         return new BoundCheck(
-                TableExpressions.bindOrDeferError(check.expression(), table.getColumns()),
+                TableExpressions.bindOrDeferError(check.expression(), table),
                 false,
                 check::createViolation);
     }
