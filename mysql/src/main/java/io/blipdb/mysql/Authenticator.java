@@ -192,7 +192,8 @@ final class Authenticator {
                 Strings.emptyToNull(request.database()),
                 collation,
                 getCapabilities().contains(Capabilities.INTERACTIVE),
-                isEncrypted);
+                isEncrypted,
+                request.isJdbcDriver());
         output.getSession()
                 .logIn(
                         login,

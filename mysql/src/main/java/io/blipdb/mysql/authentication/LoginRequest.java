@@ -81,6 +81,10 @@ public record LoginRequest(
         return libraryName.equals(MARIADB_C_LIBRARY) && programName.equals("mysqlbinlog");
     }
 
+    public boolean isJdbcDriver() {
+        return libraryName.endsWith("Connector/J");
+    }
+
     public boolean isPhpLibrary() {
         return libraryName.equals("mysqlnd");
     }

@@ -50,7 +50,8 @@ public final class JsonTextColumns {
         for (ColumnReference column :
                 JsonTextOperands.listNestedColumns(SqlParser.parseExpression(expression), documentNames)) {
             if (classifyColumn(table, table.findColumnPosition(column.name())).isValidatedText()) {
-                throw createRefusal("the JSON text of column %s in an expression of its table".formatted(column.name()));
+                throw createRefusal(
+                        "the JSON text of column %s in an expression of its table".formatted(column.name()));
             }
         }
     }

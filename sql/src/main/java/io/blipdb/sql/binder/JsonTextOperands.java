@@ -1,6 +1,5 @@
 package io.blipdb.sql.binder;
 
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.expression.Expression;

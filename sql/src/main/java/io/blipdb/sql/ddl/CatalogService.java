@@ -74,7 +74,11 @@ public final class CatalogService implements AutoCloseable {
                         planning,
                         create,
                         (_, context) -> TableStatements.createTableLike(create, planning.getCatalog(), context));
-            case SchemaStatement.AlterTable alter -> createPlan(planning, alter, AlterTableStatement::alterTable);
+            case SchemaStatement.AlterTable alter ->
+                createPlan(
+                        planning,
+                        alter,
+                        alter.ifExists() ? TableStatements::alterTableIfExists : AlterTableStatement::alterTable);
             case SchemaStatement.DropTable drop -> createPlan(planning, drop, TableStatements::dropTables);
             case SchemaStatement.CreateSequence create -> createPlan(planning, create, TableStatements::createSequence);
             case SchemaStatement.DropSequence drop -> createPlan(planning, drop, TableStatements::dropSequences);

@@ -5,6 +5,7 @@ import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.HiddenRowId;
+import io.blipdb.sql.catalog.MissingTableException;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SequenceState;
@@ -102,6 +103,18 @@ final class TableStatements {
             context.logDrop(editor, existing);
             return existing;
         });
+    }
+
+    static void alterTableIfExists(SchemaStatement.AlterTable statement, DefinitionContext context) {
+        try {
+            AlterTableStatement.alterTable(statement, context);
+        } catch (MissingTableException error) {
+            QualifiedName name = context.names().resolveTable(statement.name());
+            if (!error.getTableName().equals(name)) {
+                throw error;
+            }
+            context.addNote(ErrorCode.NO_SUCH_TABLE, name.database(), name.name());
+        }
     }
 
     static void createSequence(SchemaStatement.CreateSequence statement, DefinitionContext context) {

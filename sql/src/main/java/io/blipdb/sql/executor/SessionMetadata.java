@@ -58,6 +58,9 @@ public interface SessionMetadata {
     /** Throws error 1412 if the account may have been granted only a later definition of {@code name} than {@code catalog} has. */
     void checkDefinitionAccess(Catalog catalog, QualifiedName name);
 
+    /** Returns whether the client is told the table type SEQUENCE. */
+    boolean listsSequences();
+
     /** Returns the system variables as SHOW VARIABLES displays them, in any order. */
     Map<String, String> getSystemVariables(boolean global);
 

@@ -1,12 +1,12 @@
 package io.blipdb.sql.follower;
 
-import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.binder.JsonText;
+import io.blipdb.sql.binder.JsonTextColumns;
+import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
-import io.blipdb.sql.binder.JsonTextColumns;
-import io.blipdb.sql.binder.JsonText;
-import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.ExpressionNode;

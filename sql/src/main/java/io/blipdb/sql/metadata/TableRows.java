@@ -6,6 +6,7 @@ import io.blipdb.replication.RangeEstimate;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
@@ -120,7 +121,7 @@ final class TableRows {
                 CATALOG_NAME,
                 table.getDatabaseName(),
                 table.getName(),
-                "BASE TABLE",
+                getTableType(source, table),
                 FeatureRows.ENGINE_NAME,
                 DEFINITION_VERSION,
                 "Dynamic",
@@ -138,6 +139,18 @@ final class TableRows {
                 null,
                 "",
                 definition.comment());
+    }
+
+    /**
+     * A tool that expects MySQL silently skips a table of an unknown type, as mariadb-dump does. So only a client that may be
+     * Hibernate gets SEQUENCE, and not from SHOW FULL TABLES, which has a name filter and from which Debezium takes its tables.
+     */
+    private static String getTableType(MetadataSource source, Table table) {
+        return source.getSession().listsSequences()
+                        && source.nameFilter().equals(NameFilter.ALL)
+                        && SequenceState.isSequence(table)
+                ? "SEQUENCE"
+                : "BASE TABLE";
     }
 
     /** All columns between the type and the comment describe storage, which a view does not have. */

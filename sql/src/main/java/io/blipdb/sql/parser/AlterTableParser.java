@@ -50,6 +50,14 @@ final class AlterTableParser {
 
     /** Parses what follows ALTER TABLE. */
     static AlterTable parseAlterTable(TokenCursor tokens) {
+        boolean ifExists = tokens.isAt("IF");
+        if (ifExists) {
+            // MySQL lacks the condition, and only the change of an existing table is logged.
+            ReplicaClause.parseValue(tokens, "", condition -> {
+                condition.expect("IF");
+                condition.expect("EXISTS");
+            });
+        }
         TableName name = NameParser.parseTableName(tokens);
         AlterTableParser parser = new AlterTableParser(tokens);
         if (!tokens.isAt(TokenType.END)) {
@@ -58,7 +66,7 @@ final class AlterTableParser {
             } while (tokens.accept(","));
         }
         parser.acceptPartitioning();
-        return new AlterTable(name, List.copyOf(parser.actions), false);
+        return new AlterTable(name, List.copyOf(parser.actions), false, ifExists);
     }
 
     /** Consumes an ALGORITHM or LOCK clause, and adds what it requires to {@code actions}. */

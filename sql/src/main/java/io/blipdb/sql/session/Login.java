@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param collation selects the character sets and the collation of the connection
  * @param interactive whether {@code interactive_timeout} replaces {@code wait_timeout}
  * @param encrypted whether the connection uses TLS
+ * @param listsSequences whether {@code information_schema.TABLES} gives the client the type SEQUENCE
  */
 public record Login(
         String user,
@@ -30,7 +31,8 @@ public record Login(
         @Nullable String database,
         Collation collation,
         boolean interactive,
-        boolean encrypted) {
+        boolean encrypted,
+        boolean listsSequences) {
     /** The outcome of a login that is not refused. */
     public sealed interface Result {}
 

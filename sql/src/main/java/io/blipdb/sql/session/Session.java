@@ -84,6 +84,7 @@ public final class Session implements AutoCloseable {
     private long idleSinceNanos = System.nanoTime();
     private long transactionStartNanos = idleSinceNanos;
     private boolean isMultiStatementsAllowed;
+    private boolean listsSequences;
     private boolean isClosed;
     private CompletableFuture<?> resetLockRelease = CompletableFuture.allOf();
     private volatile boolean isStatementKilled;
@@ -223,6 +224,10 @@ public final class Session implements AutoCloseable {
         onSettingsChanged();
     }
 
+    boolean listsSequences() {
+        return listsSequences;
+    }
+
     boolean isMultiStatementsAllowed() {
         return isMultiStatementsAllowed;
     }
@@ -289,6 +294,7 @@ public final class Session implements AutoCloseable {
                 selectedRoles,
                 loginCollation,
                 isMultiStatementsAllowed,
+                listsSequences,
                 state.getDatabase(),
                 getVariables().copySettings(),
                 state.getUserVariables().copyValues(),
@@ -527,6 +533,7 @@ public final class Session implements AutoCloseable {
         setAccountIdentity(settings.account(), 0);
         loginCollation = settings.loginCollation();
         isMultiStatementsAllowed = settings.allowsMultiStatements();
+        listsSequences = settings.listsSequences();
         replaceState(null);
         restoreSettings(settings);
         recorder.markSettingsExported();
@@ -552,6 +559,8 @@ public final class Session implements AutoCloseable {
         setAccountIdentity(accepted.account(), accepted.maxConnectionCount());
         setActiveRoles(accepted.defaultRoles());
         loginCollation = login.collation();
+        // COM_CHANGE_USER does not name the client again.
+        listsSequences |= login.listsSequences();
         resetState(accepted.database());
         if (login.interactive()) {
             getVariables()

@@ -228,6 +228,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
+    public boolean listsSequences() {
+        return session.listsSequences();
+    }
+
+    @Override
     public Map<String, String> getUserVariables() {
         return context.getState().getUserVariables().listValues(context.getTimeZone());
     }

@@ -8,6 +8,8 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.io.Resources;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.ReplicaClause;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.io.IOException;
@@ -72,6 +74,29 @@ class MariaDbDialectTest {
     void unsupportedFeatureIsNamed(String sql, String expectedName) {
         assertThat(connection.getErrorNumber(sql)).isEqualTo(1235);
         assertThatThrownBy(() -> connection.execute(sql)).hasMessageContaining(expectedName);
+    }
+
+    @Test
+    void conditionalAlterationSkipsOnlyItsOwnMissingTable() {
+        connection.execute("CREATE TABLE t (id INT); ALTER TABLE IF EXISTS t ADD n INT; INSERT INTO t VALUES (1, 2)");
+
+        for (String name : List.of("test.missing", "missing.t")) {
+            connection.execute("ALTER TABLE IF EXISTS " + name + " ADD n INT");
+            assertThat(connection.query("SHOW WARNINGS"))
+                    .singleElement()
+                    .asString()
+                    .contains("Note", "1146", name);
+        }
+        assertThat(connection.getErrorNumber("ALTER TABLE IF EXISTS t ADD n INT"))
+                .isEqualTo(1060);
+        assertThat(connection.getErrorNumber("ALTER TABLE IF EXISTS t ADD FOREIGN KEY (n) REFERENCES missing (id)"))
+                .isEqualTo(1824);
+    }
+
+    @Test
+    void conditionOfAnAlterationIsNotLogged() {
+        assertThat(ReplicaClause.replaceValues("ALTER TABLE IF EXISTS`t` ADD n INT", ParserOptions.ofSqlMode("")))
+                .isEqualTo("ALTER TABLE `t` ADD n INT");
     }
 
     @Test

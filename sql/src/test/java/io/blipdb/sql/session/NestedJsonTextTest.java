@@ -29,7 +29,8 @@ class NestedJsonTextTest {
                 "KEY ((JSON_DEPTH(JSON_ARRAY(%s))))"
             })
     void expressionOfATableNestsJsonTextOnlyExplicitly(String template) {
-        connection.execute("CREATE TABLE t (native JSON, %s); INSERT INTO t (details) VALUES ('[1]')".formatted(JSON_COLUMN));
+        connection.execute(
+                "CREATE TABLE t (native JSON, %s); INSERT INTO t (details) VALUES ('[1]')".formatted(JSON_COLUMN));
         String definition = showDefinition();
 
         assertIsRefused("CREATE TABLE u (native JSON, %s, %s)".formatted(JSON_COLUMN, template.formatted("details")));
@@ -52,7 +53,8 @@ class NestedJsonTextTest {
 
         connection.execute("DROP TABLE t; " + showDefinition() + "; INSERT INTO t VALUES ('[1]')");
 
-        assertIsRefused("SELECT JSON_ARRAYAGG(list) FROM (SELECT IFNULL(details, NULL) AS list FROM t UNION SELECT NULL) u");
+        assertIsRefused(
+                "SELECT JSON_ARRAYAGG(list) FROM (SELECT IFNULL(details, NULL) AS list FROM t UNION SELECT NULL) u");
         assertThat(connection.query("SELECT JSON_ARRAY(JSON_EXTRACT(details, '$'), CONCAT(details)) FROM t"))
                 .containsExactly("[[1], \"[1]\"]");
     }

@@ -65,6 +65,19 @@ class SessionMoveTest {
     }
 
     @Test
+    void typeOfASequenceSurvives() {
+        root.execute("CREATE SEQUENCE numbers");
+        String query = "SELECT table_type FROM information_schema.tables WHERE table_name = 'numbers'";
+        TestConnection driver = database.connect();
+        driver.logInAsJdbcDriver();
+
+        assertThat(copySession(callMigration(driver, SessionMigration::exportSettings))
+                        .queryRow(query))
+                .isEqualTo("SEQUENCE");
+        assertThat(copySession(startSettings).queryRow(query)).isEqualTo("BASE TABLE");
+    }
+
+    @Test
     void repeatedLoginIsRegisteredOnceTheOtherAttemptCloses() {
         Session repeated =
                 connection.callSession(first -> database.getEngine().openSession(first.getClient(), first.getId()));

@@ -31,10 +31,18 @@ public final class TestConnection implements AutoCloseable {
     }
 
     public void logIn(String user, String password, @Nullable String database) {
+        logIn(user, password, database, false);
+    }
+
+    public void logInAsJdbcDriver() {
+        logIn("root", "", "test", true);
+    }
+
+    private void logIn(String user, String password, @Nullable String database, boolean listsSequences) {
         PasswordProof proof = new PasswordProof("", NONCE, new byte[0], null);
         while (true) {
-            Login.Result result =
-                    awaitResult(client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false)));
+            Login.Result result = awaitResult(
+                    client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false, listsSequences)));
             if (result instanceof Login.PluginMismatch(String pluginName)) {
                 proof = proof.withResponse(pluginName, computeResponse(pluginName, password, NONCE));
             } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
@@ -47,7 +55,7 @@ public final class TestConnection implements AutoCloseable {
 
     /** Presents {@code proof} once. */
     public Login.Result logIn(String user, PasswordProof proof) {
-        return awaitResult(client.logIn(new Login(user, proof, null, Collation.DEFAULT, false, false)));
+        return awaitResult(client.logIn(new Login(user, proof, null, Collation.DEFAULT, false, false, false)));
     }
 
     /** Runs one or more statements, separated by semicolons, and returns the answer to the last. */

@@ -51,12 +51,14 @@ class CommandLineClientTest {
     void dumpRestoresToAnEqualDatabase(String dumper, String client, String mode, ClientDatabase copy)
             throws Exception {
         ClientPrograms.runClientWithInput(client, database, ClientPrograms.getResource("shop.sql"));
+        database.execute("CREATE SEQUENCE numbers START WITH 42");
         Path dump = directory.resolve("dump.sql");
         String messages =
                 ClientPrograms.runClient(dumper, database, mode, "--routines", "--events", "--result-file=" + dump);
         assertThat(messages).isEmpty();
         ClientPrograms.runClientWithInput(client, copy, dump);
         assertEqualResults(copy, database, List.of("SHOW CREATE TABLE event", "SHOW CREATE TABLE ticket"));
+        assertThat(copy.execute("SELECT NEXTVAL(numbers)")).containsExactly("42");
         assertEqualResults(copy, database, DATA_QUERIES);
     }
 

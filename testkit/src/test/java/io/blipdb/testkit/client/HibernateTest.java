@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import jakarta.persistence.CascadeType;
 import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
@@ -17,6 +16,8 @@ import jakarta.persistence.OneToMany;
 import jakarta.persistence.OptimisticLockException;
 import jakarta.persistence.Version;
 import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.hibernate.dialect.DatabaseVersion;
 import org.hibernate.dialect.MariaDBDialect;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class HibernateTest {
@@ -101,18 +104,33 @@ class HibernateTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "sequence_is_listed_as_table", message = "the validation.*missing sequence")
-    void mariaDbDialectValidatesItsSequence(ClientDatabase database) {
-        runMariaDbSchemaAction(database, "create-only");
+    void mariaDbDialectCreatesAndValidatesItsSchema(ClientDatabase database) {
+        for (String schemaAction : List.of("create", "validate", "update", "create", "validate")) {
+            assertThatCode(() -> runMariaDbSchemaAction(database, schemaAction))
+                    .as(schemaAction)
+                    .doesNotThrowAnyException();
+        }
+    }
 
-        assertThatCode(() -> runMariaDbSchemaAction(database, "validate"))
-                .as("the validation")
-                .doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(strings = {"mysql", "mariadb"})
+    void jdbcDriverFindsASequenceByItsTypeAndAmongTheShownTables(String driver, ClientDatabase database)
+            throws Exception {
+        database.execute("CREATE SEQUENCE numbers");
+
+        try (Connection connection =
+                DriverManager.getConnection(database.getUrl(driver, 0), "root", database.getPassword())) {
+            assertThat(ClientDatabase.execute(
+                            connection,
+                            "SELECT table_type FROM information_schema.tables WHERE table_schema = DATABASE()"))
+                    .containsExactly("SEQUENCE");
+            assertThat(ClientDatabase.execute(connection, "SHOW FULL TABLES")).containsExactly("numbers|BASE TABLE");
+        }
     }
 
     private static void runMariaDbSchemaAction(ClientDatabase database, String schemaAction) {
-        Configuration configuration =
-                createConfiguration(database, 0, schemaAction).addAnnotatedClass(Payment.class);
+        Configuration configuration = createConfiguration(database, 0, schemaAction)
+                .addAnnotatedClasses(Payment.class, Customer.class, Booking.class);
         configuration.getProperties().put("hibernate.dialect", new MariaDBDialect(DatabaseVersion.make(10, 11)));
         configuration.buildSessionFactory().close();
     }

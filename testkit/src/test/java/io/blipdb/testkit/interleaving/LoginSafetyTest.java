@@ -140,7 +140,7 @@ class LoginSafetyTest {
         connection
                 .getSession()
                 .logIn(
-                        new Login("clerk", proof, null, Collation.DEFAULT, false, false),
+                        new Login("clerk", proof, null, Collation.DEFAULT, false, false, false),
                         result -> isAccepted.complete(result instanceof Login.Accepted),
                         _ -> isAccepted.complete(false));
         return cluster.awaitResult(isAccepted);

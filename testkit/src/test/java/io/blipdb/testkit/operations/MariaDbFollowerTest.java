@@ -1,6 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower of MariaDB gets the accounts and definitions of its source. */

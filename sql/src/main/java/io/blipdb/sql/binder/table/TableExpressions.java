@@ -1,13 +1,13 @@
 package io.blipdb.sql.binder.table;
 
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.binder.JsonTextColumns;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.DefinerFunctions;
 import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.JsonTextColumns;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;

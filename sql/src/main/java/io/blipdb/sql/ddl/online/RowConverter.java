@@ -284,8 +284,7 @@ public final class RowConverter {
                                         || (column.isGenerated() && recomputesStoredColumns())
                                         || ((column.isGenerated() || sourcePosition < 0)
                                                 && changes.needsNewValues(column)))));
-        Expression expression =
-                text != null && computed ? TableExpressions.bindOrDeferError(column, target) : null;
+        Expression expression = text != null && computed ? TableExpressions.bindOrDeferError(column, target) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, changes.getMissingValue(column));
     }
 

@@ -59,8 +59,7 @@ final class RowValidator {
                     && (rebuilds || !source.getChecks().contains(check) || !changes.keepsResult(check.expression()));
             if (check.enforced() && canFail) {
                 violationsByCheck.put(
-                        check,
-                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target));
+                        check, TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target));
                 TableExpressions.findColumnNames(check.expression())
                         .forEach(name -> readPositions.set(target.findColumnPosition(name)));
             }

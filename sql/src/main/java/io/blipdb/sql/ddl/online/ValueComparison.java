@@ -98,8 +98,7 @@ final class ValueComparison {
         }
         for (CheckConstraint check : target.getChecks()) {
             if (check.enforced() && !SessionDependencies.dependsOnSession(check.expression(), target)) {
-                Expression violation =
-                        TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target);
+                Expression violation = TableExpressions.bindOrDeferError("NOT (" + check.expression() + "\n)", target);
                 rules.add(new Rule(
                         check.expression(), (row, context) -> !violation.isTrue(row, context), check::createViolation));
             }

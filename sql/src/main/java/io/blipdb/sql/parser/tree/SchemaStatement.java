@@ -39,7 +39,12 @@ public sealed interface SchemaStatement extends Statement {
      *
      * @param isIndexStatement whether it was written as CREATE INDEX or DROP INDEX
      */
-    record AlterTable(TableName name, List<AlterAction> actions, boolean isIndexStatement) implements SchemaStatement {}
+    record AlterTable(TableName name, List<AlterAction> actions, boolean isIndexStatement, boolean ifExists)
+            implements SchemaStatement {
+        public AlterTable(TableName name, List<AlterAction> actions, boolean isIndexStatement) {
+            this(name, actions, isIndexStatement, false);
+        }
+    }
 
     record DropTable(List<TableName> names, boolean temporary, boolean ifExists) implements SchemaStatement {}
 

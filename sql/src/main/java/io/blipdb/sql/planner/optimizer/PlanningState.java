@@ -1,7 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.binder.JsonText;
 import com.google.common.collect.Sets;
+import io.blipdb.sql.binder.JsonText;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;

@@ -1,10 +1,10 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.blipdb.sql.binder.JsonText;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;

@@ -1,7 +1,5 @@
 package io.blipdb.sql.planner.query;
 
-import io.blipdb.sql.binder.JsonTextColumns;
-import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -10,6 +8,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.DefinerFunctions;
 import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.JsonText;
+import io.blipdb.sql.binder.JsonTextColumns;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;

@@ -1,9 +1,9 @@
 package io.blipdb.sql.planner.query;
 
-import io.blipdb.sql.binder.JsonTextOperands;
-import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.binder.JsonText;
+import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
@@ -114,7 +114,8 @@ final class SelectScope extends BlockScope {
             return column;
         }
         isExpandingAlias = true;
-        JsonText item = new JsonTextOperands(this).classifyValue(items.getNodes().get(index));
+        JsonText item =
+                new JsonTextOperands(this).classifyValue(items.getNodes().get(index));
         isExpandingAlias = false;
         // The name still denotes the column in an enclosed aggregate or subquery.
         return column != null && column != item && (column.isValidatedText() || item.isValidatedText())

@@ -1,10 +1,9 @@
 package io.blipdb.sql.planner.query;
 
-import java.util.Map;
-import io.blipdb.sql.binder.JsonText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.blipdb.sql.binder.JsonText;
 import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -247,7 +246,9 @@ final class SubqueryBinder {
             unions.put(query, union);
         }
         jsonTextsByQuery.put(
-                query, scope.getState().getJsonText(bound.value().getColumns().getFirst().toValue()));
+                query,
+                scope.getState()
+                        .getJsonText(bound.value().getColumns().getFirst().toValue()));
         boolean isCorrelated = bound.dependencies() != Dependencies.NONE;
         comparesAssignedVariable &= isCorrelated;
         if (isCorrelated && bound.value().dependsOnRowOrder()) {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.record;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Maps;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.AccountName;
@@ -30,6 +32,7 @@ public record SessionSettings(
         @Nullable List<AccountName> selectedRoles,
         Collation loginCollation,
         boolean allowsMultiStatements,
+        boolean listsSequences,
         @Nullable String database,
         Map<SystemVariable, @Nullable Object> variables,
         Map<String, TypedValue> userVariables,
@@ -49,6 +52,7 @@ public record SessionSettings(
             @Nullable List<AccountName> selectedRoles,
             Collation loginCollation,
             boolean allowsMultiStatements,
+            @Nullable Boolean listsSequences,
             @Nullable String database,
             byte[] variables,
             Map<String, EncodedValue> userVariables,
@@ -61,6 +65,7 @@ public record SessionSettings(
                 selectedRoles,
                 loginCollation,
                 allowsMultiStatements,
+                listsSequences,
                 database,
                 SystemVariables.encodeSettings(variables),
                 Maps.transformValues(userVariables, SessionSettings::encodeValue),
@@ -75,6 +80,7 @@ public record SessionSettings(
                 encoded.selectedRoles(),
                 encoded.loginCollation(),
                 encoded.allowsMultiStatements(),
+                requireNonNullElse(encoded.listsSequences(), false),
                 encoded.database(),
                 SystemVariables.decodeSettings(encoded.variables()),
                 Map.copyOf(Maps.transformValues(encoded.userVariables(), SessionSettings::decodeValue)),

@@ -27,7 +27,8 @@ class JsonTextMigrationTest {
         tables.migrateAll();
 
         assertThat(tables.listUnmigrated()).singleElement().asString().contains("JSON_EXTRACT(column, '$')");
-        assertThat(client.getErrorNumber("INSERT INTO t (details) VALUES ('[2]')")).isEqualTo(1235);
+        assertThat(client.getErrorNumber("INSERT INTO t (details) VALUES ('[2]')"))
+                .isEqualTo(1235);
         assertThat(client.query("SELECT list FROM t WHERE details = '[1]'")).containsExactly("[\"[1]\"]");
         assertThat(client.query("SELECT COUNT(*) FROM t WHERE JSON_ARRAY(details) = JSON_ARRAY(JSON_ARRAY(1))"))
                 .containsExactly("1");
@@ -47,7 +48,8 @@ class JsonTextMigrationTest {
 
         assertThat(tables.listUnmigrated()).isEmpty();
         assertThat(client.getErrorNumber("SELECT JSON_ARRAY(details) FROM t")).isEqualTo(1235);
-        client.execute("DROP TABLE t; " + client.execute("SHOW CREATE TABLE t").rows().getFirst().getLast());
+        client.execute("DROP TABLE t; "
+                + client.execute("SHOW CREATE TABLE t").rows().getFirst().getLast());
         assertThat(client.getErrorNumber("SELECT JSON_ARRAY(details) FROM t")).isEqualTo(1235);
     }
 }

@@ -35,9 +35,8 @@ public final class ColumnWriter {
         this.tableName = table.getName();
         this.assigner = new ColumnAssigner(column.name(), column.type());
         this.constantDefault = isRequired() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault();
-        this.sourceExpression = column.source().expression() == null
-                ? null
-                : TableExpressions.bindOrDeferError(column, table);
+        this.sourceExpression =
+                column.source().expression() == null ? null : TableExpressions.bindOrDeferError(column, table);
         this.onUpdateExpression = bindOptionalText(column.onUpdateExpression(), table);
     }
 

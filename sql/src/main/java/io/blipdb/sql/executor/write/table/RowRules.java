@@ -83,9 +83,7 @@ public final class RowRules {
 
     private static BoundCheck bindCheck(CheckConstraint check, Table table) {
         return new BoundCheck(
-                TableExpressions.bindOrDeferError(check.expression(), table),
-                false,
-                check::createViolation);
+                TableExpressions.bindOrDeferError(check.expression(), table), false, check::createViolation);
     }
 
     /** Makes rows satisfy the {@code condition} of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
