@@ -175,6 +175,8 @@ final class ChannelEndpoint implements FrameListener {
                 StreamTransport stream = streams.get(streamId);
                 if (stream != null) {
                     stream.onFrame(type, body);
+                } else if (type == FrameType.CLOSE && body.isReadable()) {
+                    endConnection(ByteBufUtil.getBytes(body));
                 }
             }
         }
@@ -224,6 +226,15 @@ final class ChannelEndpoint implements FrameListener {
         } else {
             RoutedSettings settings = resumed.settings();
             addStream(streamId, settings.address(), settings.connectionId()).resumeSession(resumed);
+        }
+    }
+
+    /** The barrier follows the fence of the connection's last stream, after which it has got no row lock. */
+    private void endConnection(byte[] signedTicket) {
+        LoginTicket ticket = verifyTicket(signedTicket);
+        if (ticket != null) {
+            channels.awaitBarrier(eventLoop)
+                    .thenRun(() -> loop.getResources().engine().endRoutedConnection(ticket.connectionId(), eventLoop));
         }
     }
 

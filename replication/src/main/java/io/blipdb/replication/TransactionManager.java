@@ -100,6 +100,9 @@ public interface TransactionManager {
     /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as of the applied seqno. */
     boolean hasEarlierLockHolder(long ownerId, int attempt);
 
+    /** Returns the owner ids whose locks another attempt can take over, as of the applied seqno. */
+    List<Long> listLockOwnerIds();
+
     /**
      * Executes {@code body} as a one-statement SERIALIZABLE transaction and commits it, blocking the calling thread.
      * The body is executed again after a restart, a conflict or a deadlock.

@@ -373,6 +373,13 @@ public final class LockManager {
         return table.hasEarlierAttempt(new OwnerIdentity(ownerId, attempt));
     }
 
+    public List<Long> listOwnerIds() {
+        return table.readTable(current -> current.getHolders().stream()
+                .filter(LockHolder::hasMovableLocks)
+                .map(holder -> holder.identity.ownerId())
+                .toList());
+    }
+
     public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
         return table.readTable(current -> current.listWaits(maxCount, memberNames));
     }

@@ -192,6 +192,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public List<Long> listLockOwnerIds() {
+        return services.locks().listOwnerIds();
+    }
+
+    @Override
     public SetMultimap<Integer, Long> getLockHolderIdsByKeyspace() {
         return services.locks().getHolderIdsByKeyspace();
     }

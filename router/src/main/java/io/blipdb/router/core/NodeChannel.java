@@ -173,8 +173,8 @@ final class NodeChannel implements FrameListener {
     }
 
     /** Sends CLOSE. If the channel fails before the node acknowledges that, the session is told once it is fenced. */
-    void closeStream(Stream stream) {
-        stream.sendFrame(FrameType.CLOSE);
+    void closeStream(Stream stream, byte[] ticket) {
+        stream.sendFrame(FrameType.CLOSE, body -> body.writeBytes(ticket));
         streams.remove(stream.id());
         pendingCloses.add(new PendingClose(stream, health.getHeartbeatCount() + health.getPendingPingCount()));
     }

@@ -78,8 +78,11 @@ public final class RoutedSession {
 
     private boolean hasProbed;
 
-    /** Whether the client has disconnected, and a stream that is fenced before its CLOSE keeps locks for a takeover. */
-    private boolean needsLockRelease;
+    /** The signed connection id, or no bytes before the login has succeeded. */
+    private byte[] ticket = Fields.NO_BYTES;
+
+    /** Whether the client has disconnected at a point from which another node can resume the session. */
+    private boolean isResumableAfterClose;
 
     RoutedSession(RouterCore router, ClientLink client) {
         this.router = router;
@@ -107,11 +110,8 @@ public final class RoutedSession {
         if (phase == Phase.CLOSED) {
             return;
         }
-        needsLockRelease = login == null && (stream == null || canResume());
-        if (stream != null) {
-            closeStream(stream);
-        }
-        close();
+        isResumableAfterClose = stream == null || canResume();
+        closeWithAcknowledgement();
         releaseAbandonedLocks();
     }
 
@@ -170,6 +170,8 @@ public final class RoutedSession {
         } else if (canResume()) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else {
+            isAwaitingFence = true;
+            detachStream(source, FrameType.CLOSE, true);
             closeAsLost();
         }
     }
@@ -236,7 +238,7 @@ public final class RoutedSession {
         if (phase == Phase.UNGREETED || phase == Phase.IDLE) {
             client.writeOutput(error.encodePacket(phase == Phase.IDLE));
         }
-        close();
+        closeWithAcknowledgement();
     }
 
     /** Called at each tick while the session has no stream. */
@@ -297,11 +299,11 @@ public final class RoutedSession {
         uncreditedBytes = 0;
         isStallReported = false;
         if (login != null) {
-            byte[] ticket = login.getTicket();
+            byte[] loginTicket = login.getTicket();
             input.prependBytes(login.rewind());
             opened.sendFrame(FrameType.OPEN, body -> {
                 Fields.writeAddress(body, client.getAddress());
-                body.writeBytes(ticket);
+                body.writeBytes(loginTicket);
             });
         } else if (promoted != null) {
             opened.sendFrame(FrameType.PROMOTE);
@@ -391,9 +393,9 @@ public final class RoutedSession {
 
     private void sendRequest(Stream target) {
         if (userChange != null) {
-            byte[] ticket = userChange.getTicket();
+            byte[] userChangeTicket = userChange.getTicket();
             input.prependBytes(userChange.rewind());
-            target.sendFrame(FrameType.TICKET, body -> body.writeBytes(ticket));
+            target.sendFrame(FrameType.TICKET, body -> body.writeBytes(userChangeTicket));
         }
         byte[] packet = request;
         if (packet != null) {
@@ -422,7 +424,10 @@ public final class RoutedSession {
         if (!tryWriteOutput(output)) {
             return;
         }
-        login = null;
+        if (login != null) {
+            ticket = login.getTicket();
+            login = null;
+        }
         userChange = null;
         if (!progress.hasFlag(Progress.CONTINUES)) {
             router.countEvent(RouterCounter.REQUESTS);
@@ -555,21 +560,34 @@ public final class RoutedSession {
         }
     }
 
-    /** Resumes the closed session without its request, so that a node takes over its locks and releases them. */
+    /**
+     * A stream that is fenced before its CLOSE keeps the locks for a takeover. Another node therefore resumes the closed
+     * session without its request, or else ends the connection by its id.
+     */
     private void releaseAbandonedLocks() {
-        NodeChannel channel = needsLockRelease && !isAwaitingFence ? router.chooseChannel(false) : null;
-        if (channel != null) {
-            Stream opened = channel.openStream(this);
-            opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
-            closeStream(opened);
+        NodeChannel channel = login == null && !isAwaitingFence ? router.chooseChannel(false) : null;
+        if (channel == null) {
+            return;
         }
+        Stream opened = channel.openStream(this);
+        if (isResumableAfterClose) {
+            opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
+        }
+        closeStream(opened, isResumableAfterClose ? Fields.NO_BYTES : ticket);
+    }
+
+    private void closeWithAcknowledgement() {
+        if (stream != null) {
+            closeStream(stream, Fields.NO_BYTES);
+        }
+        close();
     }
 
     /** {@link #onFenced} follows unless the node acknowledges the CLOSE. */
-    private void closeStream(Stream current) {
+    private void closeStream(Stream current, byte[] body) {
         stream = null;
         isAwaitingFence = true;
-        current.channel().closeStream(current);
+        current.channel().closeStream(current, body);
     }
 
     private void chargeMemory() {

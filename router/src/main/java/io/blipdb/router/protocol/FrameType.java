@@ -27,7 +27,11 @@ public enum FrameType {
     /** To the node: asks it to order a {@link FenceRequest}, usually for the channel of another node. */
     FENCE,
 
-    /** In either direction: the session has ended. From the node, bytes for the client may follow. */
+    /**
+     * In either direction: the session has ended. From the node, bytes for the client may follow. As the first frame of a
+     * stream, it has the {@link #TICKET} of a session that has ended on another node, whose stream there is fenced.
+     * Release 0.3.0 ignores that.
+     */
     CLOSE,
 
     /** To the router: the channel is open, with its id and the eviction timeout in ns. */

@@ -351,7 +351,7 @@ public final class SessionMigration {
     /** Names the row locks of a routed session's transactions, so that its next node can take them over. */
     void prepareTransaction(SessionTransaction transaction) {
         if (isRouted) {
-            transaction.setMoveCount(moveCount);
+            transaction.setRoutedConnection(session.getId(), moveCount);
             transaction.setStream(channelId, streamId);
             transaction.setCopy(isCopy);
             transaction.setAdoptsLocks(moveCount > 0 && !isCopy && !hasResponded);

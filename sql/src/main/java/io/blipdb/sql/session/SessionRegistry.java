@@ -218,7 +218,8 @@ final class SessionRegistry {
         killedIds.put(id, true);
     }
 
-    private boolean isKilled(long id) {
+    /** Returns whether this node has a notice that the routed connection was killed, or closed by its router. */
+    boolean isKilled(long id) {
         return killedIds.getIfPresent(id) != null;
     }
 

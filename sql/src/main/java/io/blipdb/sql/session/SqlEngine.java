@@ -18,10 +18,12 @@ import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.follower.Follower;
 import io.blipdb.sql.follower.PasswordCipher;
+import io.blipdb.sql.session.SessionRegistry.KillRequest;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.StatementPlanner;
+import io.blipdb.sql.session.state.LockOwnerIds;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
@@ -30,6 +32,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -107,8 +110,10 @@ public final class SqlEngine implements AutoCloseable {
         namedLocks = new NamedLockService(
                 transactionManager,
                 Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID),
-                catalogService::hasRunningChange);
-        tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix(), (_, _) -> false);
+                catalogService::hasRunningChange,
+                sessions::isKilled);
+        tableLocks = new NamedLockService(
+                transactionManager, CatalogKeys.encodeTableLockPrefix(), (_, _) -> false, sessions::isKilled);
         spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
@@ -127,6 +132,16 @@ public final class SqlEngine implements AutoCloseable {
      */
     public Session openSession(Client client, long id) {
         return new Session(id, this, client);
+    }
+
+    /**
+     * Ends a connection that its router has closed and fenced on another node. Its row locks are released, which fails a
+     * commit in flight. Its named locks end with its session on that node, or when that node leaves the view. Call it
+     * after a read barrier.
+     */
+    public void endRoutedConnection(long id, Executor eventLoop) {
+        var _ = peerSessions.killSession(KillRequest.createNotice(id));
+        LockOwnerIds.releaseConnectionLocks(transactionManager, id, eventLoop);
     }
 
     /** Publishes {@code session} to KILL and the process list, whose threads call its client from then on. */

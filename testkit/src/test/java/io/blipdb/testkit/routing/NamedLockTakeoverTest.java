@@ -97,7 +97,7 @@ class NamedLockTakeoverTest {
                 throw failure.getTargetException();
             }
         });
-        return new NamedLockService(proxy, Keys.getKeyspaceStart(UNUSED_KEYSPACE_ID), (_, _) -> false);
+        return new NamedLockService(proxy, Keys.getKeyspaceStart(UNUSED_KEYSPACE_ID), (_, _) -> false, _ -> false);
     }
 
     private TransactionManager getTransactionManager(int nodeId) {

@@ -4,7 +4,6 @@ import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -201,7 +200,6 @@ class OrphanedLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "closed_routed_session_keeps_locks", message = "IS_FREE_LOCK.*\"0\"")
     void evictionReleasesTheNamedLockOfAnUnmovableSession() {
         SimulatedClient holder = router.openClient();
         router.executeRequest(holder, "LOCK TABLES shop.seat READ; DO GET_LOCK('job', 0)");
@@ -211,6 +209,91 @@ class OrphanedLockTest {
         assertThat(router.executeRequest(router.openClient(), "SELECT IS_FREE_LOCK('job')"))
                 .as("IS_FREE_LOCK")
                 .containsExactly("1");
+    }
+
+    /** The node may still commit for the session, so only its eviction or the node itself can release the named lock. */
+    @Test
+    void namedLockOfAClosedSessionStaysWhileItsNodeIsPaused() {
+        SimulatedClient holder = router.openClient();
+        SimulatedNode node = router.findNode(holder);
+        startPinnedRequest(holder);
+        Runnable resume = ProcessFaults.pauseNode(node);
+        holder.disconnect();
+        cluster.runFor(Duration.ofSeconds(5));
+        SimulatedClient other = router.openClient();
+        assertThat(router.executeRequest(other, "SELECT IS_FREE_LOCK('job')")).containsExactly("0");
+
+        resume.run();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertNamedLockIsReleased();
+    }
+
+    /** The node has a movable session as of its latest response, and learns only of the fence. */
+    @Test
+    void disconnectDuringACutReleasesTheLocksOfAPinnedSession() {
+        SimulatedClient holder = router.openClient();
+        SimulatedNode node = router.findNode(holder);
+        startPinnedRequest(holder);
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(node.getId()).requests());
+        holder.disconnect();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(router.executeRequest(router.openClient(), LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+        assertNamedLockIsReleased();
+    }
+
+    @Test
+    void restartReleasesOnlyTheRowLocksOfAnUnmovableSession() {
+        router.executeRequest(router.openClient(), "INSERT INTO shop.seat VALUES (2)");
+        SimulatedClient holder = router.openClient();
+        SimulatedNode node = router.findNode(holder);
+        router.executeRequest(holder, "CREATE TEMPORARY TABLE shop.cart (id INT); BEGIN; COMMIT; BEGIN; " + LOCK_QUERY);
+        router.executeRequest(router.openClient(), "BEGIN; SELECT id FROM shop.seat WHERE id = 2 FOR UPDATE");
+        node.kill();
+        cluster.getNodes().startNode(node);
+        cluster.waitUntil(node::isPrimary, () -> "the node has returned");
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(holder.isClosed()).as("the session is closed").isTrue();
+        assertThat(router.executeRequest(router.openClient(), "SELECT id FROM shop.seat FOR UPDATE SKIP LOCKED"))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
+    /** No fence covers the commit of such a session, which follows the release of its row lock in the log. */
+    @Test
+    void lateCommitOfAClosedUnmovableSessionFails() {
+        SimulatedClient holder = router.openClient();
+        SimulatedNode node = router.findNode(holder);
+        router.executeRequest(holder, "CREATE TEMPORARY TABLE shop.cart (id INT); BEGIN; " + LOCK_QUERY);
+        router.executeRequest(holder, "INSERT INTO shop.seat VALUES (2)");
+        Runnable resume = ProcessFaults.pauseNode(node);
+        var _ = ScriptedRouter.sendCommand(holder, COM_QUERY, "COMMIT");
+        holder.disconnect();
+        cluster.runFor(Duration.ofSeconds(2));
+        SimulatedClient other = router.openClient();
+        assertThat(router.executeRequest(other, LOCK_QUERY)).as("the free rows").containsExactly("1");
+
+        resume.run();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(router.executeRequest(other, "SELECT id FROM shop.seat")).containsExactly("1");
+    }
+
+    /** Leaves {@code holder} with a named lock and a row lock, in the wait for another named lock. */
+    private void startPinnedRequest(SimulatedClient holder) {
+        router.executeRequest(router.openClient(), "DO GET_LOCK('held', 0)");
+        router.executeRequest(holder, "DO GET_LOCK('job', 0)");
+        router.executeRequest(holder, "BEGIN; " + LOCK_QUERY);
+        var _ = ScriptedRouter.sendCommand(holder, COM_QUERY, "DO GET_LOCK('held', -1)");
+        cluster.runFor(Duration.ofMillis(100));
+    }
+
+    /** Named locks are released in real time, on a thread that the simulation does not schedule. */
+    private void assertNamedLockIsReleased() {
+        SimulatedClient other = router.openClient();
+        assertThat(router.executeRequest(other, "SELECT GET_LOCK('job', 3)")).containsExactly("1");
     }
 
     /** The steps are shorter than the delay between a lock request and its broadcast. */

@@ -32,7 +32,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,8 +60,13 @@ public final class NamedLockService implements AutoCloseable {
     private final TransactionManager transactionManager;
     private final byte[] keyPrefix;
     private final BiPredicate<Transaction, Long> retainsLocks;
+    private final LongPredicate isConnectionEnded;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
+
+    /** The names that each closed session still claims for its next node. */
+    private final Map<SessionLocks, List<String>> movingNamesByOwner = new ConcurrentHashMap<>();
+
     private final ScheduledThreadPoolExecutor reconciler = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("named-lock-reconciler").daemon().factory(),
@@ -69,9 +76,14 @@ public final class NamedLockService implements AutoCloseable {
      * The key of each lock is {@code keyPrefix} followed by its name.
      *
      * @param retainsLocks tells whether the rows of a connection id stay valid without their session and member
+     * @param isConnectionEnded tells whether no node will resume the session of a connection id
      */
     public NamedLockService(
-            TransactionManager transactionManager, byte[] keyPrefix, BiPredicate<Transaction, Long> retainsLocks) {
+            TransactionManager transactionManager,
+            byte[] keyPrefix,
+            BiPredicate<Transaction, Long> retainsLocks,
+            LongPredicate isConnectionEnded) {
+        this.isConnectionEnded = isConnectionEnded;
         this.retainsLocks = retainsLocks;
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
@@ -210,7 +222,11 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     void abandonLocksUnlessTakenOver(List<String> names, SessionLocks owner) {
-        reconciler.schedule(() -> removeClaims(names, owner), TAKEOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        movingNamesByOwner.merge(
+                owner,
+                names,
+                (earlier, _) -> Stream.concat(earlier.stream(), names.stream()).toList());
+        reconciler.schedule(() -> removeMovingClaims(owner), TAKEOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Blocks until the locks of all sessions that have left this node are taken over or have expired. */
@@ -306,8 +322,18 @@ public final class NamedLockService implements AutoCloseable {
                 claims.computeIfPresent(name, (_, claim) -> claim.owner().equals(owner) ? null : claim));
     }
 
+    private void removeMovingClaims(SessionLocks owner) {
+        List<String> names = movingNamesByOwner.remove(owner);
+        if (names != null) {
+            removeClaims(names, owner);
+        }
+    }
+
     private void reconcileLocks() {
         try {
+            movingNamesByOwner.keySet().stream()
+                    .filter(owner -> isConnectionEnded.test(owner.getConnectionId()))
+                    .forEach(this::removeMovingClaims);
             claims.forEach(this::discardClaimIfLost);
             List<String> unclaimedNames = transactionManager.isPrimary() ? listUnclaimedNames() : List.of();
             if (!unclaimedNames.isEmpty()) {
@@ -366,7 +392,9 @@ public final class NamedLockService implements AutoCloseable {
 
     private boolean isValid(Transaction transaction, LockRecord lock) {
         return transactionManager.isMemberInView(lock.memberId())
-                || (lock.isMovable() && transactionManager.isMemberRecentlyRemoved(lock.memberId()))
+                || (lock.isMovable()
+                        && transactionManager.isMemberRecentlyRemoved(lock.memberId())
+                        && !isConnectionEnded.test(lock.connectionId()))
                 || retainsLocks.test(transaction, lock.connectionId());
     }
 

@@ -45,7 +45,7 @@ public record SessionStatus(
                 characteristics,
                 null,
                 characteristics,
-                lockOwnerId + 1,
+                LockOwnerIds.addToCounter(lockOwnerId, 1),
                 rowCount,
                 foundRowCount,
                 lastInsertId,

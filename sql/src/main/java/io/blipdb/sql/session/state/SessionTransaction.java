@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -75,8 +74,8 @@ public final class SessionTransaction {
     private boolean keepsNextCharacteristics;
     private int number;
 
-    /** It increases with each transaction. Its random start keeps the ids of all sessions apart. */
-    private long lockOwnerId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
+    /** Each transaction has the next of the connection's {@link LockOwnerIds}. */
+    private long lockOwnerId;
 
     private int moveCount = NEVER_MOVES;
     private long channelId;
@@ -146,7 +145,10 @@ public final class SessionTransaction {
     }
 
     /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
-    public void setMoveCount(int moveCount) {
+    public void setRoutedConnection(long connectionId, int moveCount) {
+        if (this.moveCount == NEVER_MOVES) {
+            lockOwnerId = LockOwnerIds.createFirstId(connectionId);
+        }
         this.moveCount = moveCount;
     }
 
@@ -519,7 +521,7 @@ public final class SessionTransaction {
     /** An aborted transaction also releases the locks that it has left on a failed node, under its previous id. */
     public void rollback() {
         if (isAborted) {
-            releaseEarlierAttempt(lockOwnerId - 1);
+            releaseEarlierAttempt(LockOwnerIds.addToCounter(lockOwnerId, -1));
         }
         rollbackForMove();
     }
@@ -530,14 +532,9 @@ public final class SessionTransaction {
     }
 
     private void releaseEarlierAttempt(long ownerId) {
-        if (moveCount <= 0 || isCopy || !transactionManager.hasEarlierLockHolder(ownerId, moveCount)) {
-            return;
+        if (moveCount > 0 && !isCopy && transactionManager.hasEarlierLockHolder(ownerId, moveCount)) {
+            recordRelease(LockOwnerIds.releaseLocks(transactionManager, ownerId, moveCount, eventLoop));
         }
-        Transaction successor = transactionManager.begin(IsolationLevel.READ_COMMITTED, eventLoop);
-        successor.setLockOwner(ownerId, moveCount);
-        CompletableFuture<?> takeover = requireNonNullElse(successor.adoptLocks(), COMPLETED);
-        recordRelease(
-                takeover.handleAsync((_, _) -> successor.rollback(), eventLoop).thenCompose(release -> release));
     }
 
     /** Like {@link #rollback}, but leaves the locks on other nodes to the session's next node. */
@@ -646,7 +643,7 @@ public final class SessionTransaction {
 
     private void clearState() {
         number++;
-        lockOwnerId++;
+        lockOwnerId = LockOwnerIds.addToCounter(lockOwnerId, 1);
         isTakeoverPending = false;
         isAborted = false;
         transaction = null;

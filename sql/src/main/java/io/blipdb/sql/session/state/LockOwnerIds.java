@@ -1,0 +1,48 @@
+package io.blipdb.sql.session.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The ids under which a routed transaction holds row locks on any node: its connection id, followed by a counter of 32
+ * bits. The counter starts at random, because a connection id can be reused.
+ */
+public final class LockOwnerIds {
+    private static final long COUNTER_MASK = 0xFFFF_FFFFL;
+
+    private LockOwnerIds() {}
+
+    /** Releases the row locks that any transaction of the connection holds as of the applied seqno. */
+    public static void releaseConnectionLocks(TransactionManager manager, long connectionId, Executor eventLoop) {
+        for (long ownerId : manager.listLockOwnerIds()) {
+            if (ownerId >>> Integer.SIZE == connectionId) {
+                var _ = releaseLocks(manager, ownerId, Integer.MAX_VALUE, eventLoop);
+            }
+        }
+    }
+
+    static long createFirstId(long connectionId) {
+        return addToCounter(
+                connectionId << Integer.SIZE, ThreadLocalRandom.current().nextInt());
+    }
+
+    static long addToCounter(long ownerId, int delta) {
+        return (ownerId & ~COUNTER_MASK) | ((ownerId + delta) & COUNTER_MASK);
+    }
+
+    /** Takes the locks of an attempt of {@code ownerId} before {@code attempt} over, and releases them. */
+    static CompletableFuture<?> releaseLocks(
+            TransactionManager manager, long ownerId, int attempt, Executor eventLoop) {
+        Transaction successor = manager.begin(IsolationLevel.READ_COMMITTED, eventLoop);
+        successor.setLockOwner(ownerId, attempt);
+        CompletableFuture<?> takeover =
+                requireNonNullElse(successor.adoptLocks(), CompletableFuture.completedFuture(null));
+        return takeover.handleAsync((_, _) -> successor.rollback(), eventLoop).thenCompose(release -> release);
+    }
+}
