@@ -16,4 +16,4 @@ first locking statement, nor one that stays within 100 locks and 64 KiB of keys.
 **Cost.** Those writes do not exclude on other nodes; certification keeps the data right. Requests in flight are not counted, so over 50 imports that send
 1,000 keys at the same moment can still fill the table. Speed was not measured.
 
-What remains is the [known issue](../README.md#known-issues) `full_lock_table_blocks_unrelated_insert`.
+What remains is the [known issue](../docs/known-issues.md) `full_lock_table_blocks_unrelated_insert`.

@@ -18,7 +18,7 @@ and `stringIsComparedWithEachOperandOfAUnion`.
 
 **Cost.** As in MySQL, adding an index can change which rows match. Such a `UNION` buffers its duplicates; not measured.
 
-What remains is the [known issue](../README.md#known-issues) `json_text_comparison_differences`.
+What remains is the [known issue](../docs/known-issues.md) `json_text_comparison_differences`.
 
 ## Closed
 

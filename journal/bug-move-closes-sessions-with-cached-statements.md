@@ -14,4 +14,4 @@
 
 **Cost.** Until those sessions leave, queries have less memory. A session is still closed if the second pool or all client memory is full.
 
-What remains is the [known issue](../README.md#known-issues) `move_closes_session_beyond_statement_pool`.
+What remains is the [known issue](../docs/known-issues.md) `move_closes_session_beyond_statement_pool`.

@@ -19,7 +19,7 @@ A derived table makes a variable vary only if the statement assigns that variabl
 
 **Cost.** Such an `UPDATE` buffers its rows once more; not measured.
 
-What remains is the [known issue](../README.md#known-issues) `variable_condition_is_checked_for_each_row`. There the order of evaluation follows MySQL's choice of temporary tables
+What remains is the [known issue](../docs/known-issues.md) `variable_condition_is_checked_for_each_row`. There the order of evaluation follows MySQL's choice of temporary tables
 and semijoin strategies. A comparison of 80 correlated `EXISTS` and `NOT EXISTS` queries with MySQL 8.4 had 31 differences before the rule for correlated semijoins, and 23 after it.
 Reading the variable once everywhere was rejected: MySQL reads it once in `@n + e.id < 5`, but for each row in the index lookup `o.id = @n + 1`.
 With `WHERE @n < 2`, MySQL returns two groups of an unindexed column, and three of an indexed copy of that column. No code was changed for groups, `DISTINCT` and windows.

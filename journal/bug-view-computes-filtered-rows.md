@@ -19,4 +19,4 @@ Sorts and hash tables keep the inputs and the flag, and the NULL row of an outer
 Before `GROUP BY` or `UNION` that is limited to keys whose equal values are identical: a condition could tell `a` from `A` and split their group.
 The test is `QueryComparisonTest.viewDoesNotComputeARowThatTheQueryExcludes`.
 
-What remains is the [known issue](../README.md#known-issues) `view_fails_on_excluded_row`.
+What remains is the [known issue](../docs/known-issues.md) `view_fails_on_excluded_row`.
