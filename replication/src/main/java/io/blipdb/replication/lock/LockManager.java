@@ -313,6 +313,11 @@ public final class LockManager {
         return table.listInsertLocks(owner.id, reads);
     }
 
+    /** Returns the locks with which other transactions may have changed an existing row of {@code reads}. */
+    public List<Access> listWriteLocks(LockOwner owner, List<Access> reads) {
+        return table.listWriteLocks(owner.id, reads);
+    }
+
     /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link ReservationLocks}. */
     public boolean hasReservations(byte[] counterKey) {
         return table.hasReservations(counterKey);

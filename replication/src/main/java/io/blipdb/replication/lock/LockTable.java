@@ -170,7 +170,12 @@ final class LockTable {
      * traverses all locks once if the search for a range is not prepared.
      */
     Set<Lock> listKeyLocks(List<Access> accesses, Predicate<Lock> predicate) {
-        Predicate<Lock> isMatch = lock -> lock.isGranted && lock.access.end() == null && predicate.test(lock);
+        return listGrantedLocks(accesses, lock -> lock.access.end() == null && predicate.test(lock));
+    }
+
+    /** Like {@link #listKeyLocks}, with the locks on ranges. The search is prepared wherever there is one. */
+    Set<Lock> listGrantedLocks(List<Access> accesses, Predicate<Lock> predicate) {
+        Predicate<Lock> isMatch = lock -> lock.isGranted && predicate.test(lock);
         Set<Lock> matches = new LinkedHashSet<>();
         RangeSet<RowKey> unpreparedRanges = TreeRangeSet.create();
         for (Access access : accesses) {

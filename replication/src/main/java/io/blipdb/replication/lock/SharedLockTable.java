@@ -82,6 +82,20 @@ final class SharedLockTable {
         return List.copyOf(locksByHolder.values());
     }
 
+    /** See {@link LockManager#listWriteLocks}. */
+    List<Access> listWriteLocks(long transactionId, List<Access> reads) {
+        if (!readOptimistically(current -> reads.stream().anyMatch(current.getQueues()::mayHaveLock))) {
+            return List.of();
+        }
+        Predicate<Lock> permitsWrite = lock -> lock.holder.transactionId != transactionId
+                && !lock.mode.isCompatibleWith(RowLockMode.SHARED)
+                && !InsertLocks.isInsertLock(lock.access)
+                && !PreemptibleLocks.isPreemptible(lock.access);
+        return readTable(current -> current.listGrantedLocks(reads, permitsWrite)).stream()
+                .map(lock -> lock.access)
+                .toList();
+    }
+
     boolean hasReservations(byte[] counterKey) {
         return mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)
                 && readOptimistically(current -> current.getReservations().hasReservations(counterKey));

@@ -41,6 +41,9 @@ final class StatementClaims {
     /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
     final List<Access> currentReads = new ArrayList<>();
 
+    /** What locking reads have examined without certification; see {@link ExaminedRows}. */
+    final List<Access> examinedReads = new ArrayList<>();
+
     /** The catalog records that define the keys of the other claims. Alone they need no confirmation. */
     final List<Access> definitionReads = new ArrayList<>();
 
@@ -105,13 +108,21 @@ final class StatementClaims {
         }
     }
 
-    /** Beyond the limit, ranges cover the reads. */
     void addCurrentRead(Access access) {
-        currentReads.add(access);
-        if (currentReads.size() > 2 * LockSets.MAX_LOCK_COUNT) {
-            List<Access> covering = LockSets.coverAccesses(currentReads);
-            currentReads.clear();
-            covering.forEach(lock -> currentReads.add(lock.toRead()));
+        addCoverableRead(currentReads, access);
+    }
+
+    void addExaminedRead(Access access) {
+        addCoverableRead(examinedReads, access);
+    }
+
+    /** Beyond the limit, ranges cover the {@code reads}. */
+    private static void addCoverableRead(List<Access> reads, Access access) {
+        reads.add(access);
+        if (reads.size() > 2 * LockSets.MAX_LOCK_COUNT) {
+            List<Access> covering = LockSets.coverAccesses(reads);
+            reads.clear();
+            covering.forEach(lock -> reads.add(lock.toRead()));
         }
     }
 
@@ -156,6 +167,7 @@ final class StatementClaims {
                 && immediateGapReads.isEmpty()
                 && immediateLocks.isEmpty()
                 && currentReads.isEmpty()
+                && examinedReads.isEmpty()
                 && reservation == null
                 && !hasCurrentPlainReads;
     }
@@ -182,6 +194,7 @@ final class StatementClaims {
             insertedEntries.clear();
             clearGapReads();
             immediateLocks.clear();
+            examinedReads.clear();
             currentReads.clear();
         }
         definitionReads.clear();

@@ -104,7 +104,11 @@ final class TransactionData implements TransactionLocks.Statement {
     byte @Nullable [] examineKey(byte[] key, long columnMask, AccessKind kind, LockWaitPolicy policy) {
         if (policy != LockWaitPolicy.SKIP_LOCKED) {
             recordRead(key, kind, columnMask);
-            locks.claimCurrentRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+            Access read = Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE);
+            locks.claimCurrentRead(read);
+            if (kind == AccessKind.SNAPSHOT_READ) {
+                locks.getClaims().addExaminedRead(read);
+            }
         }
         TableEntry entry = getTable().getEntry(key);
         return entry.row == null && getTable().findWrite(entry) == null
@@ -357,6 +361,11 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
+    public void certifyRead(Access read) {
+        getTable().addAccess(read);
+    }
+
+    @Override
     public boolean hasEarlierWrite(Access access) {
         if (statementStartWriteCount == 0) {
             return false;
@@ -544,6 +553,10 @@ final class TransactionData implements TransactionLocks.Statement {
             if (Arrays.compareUnsigned(from, to) < 0) {
                 if (awaitsInserts) {
                     locks.claimGapRead(from, to, policy);
+                }
+                if (awaitsInserts && kind == AccessKind.SNAPSHOT_READ) {
+                    locks.getClaims()
+                            .addExaminedRead(new Access(AccessKind.READ, from, to, columnMask | ColumnMask.EXISTENCE));
                 }
                 TableEntry entry = getTable().getEntry(from, to);
                 if (kind.isColumnRead()) {

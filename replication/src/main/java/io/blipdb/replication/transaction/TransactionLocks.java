@@ -74,6 +74,9 @@ final class TransactionLocks {
         /** Returns whether an earlier statement has written a key of {@code access}. */
         boolean hasEarlierWrite(Access access);
 
+        /** Adds {@code read} to the statement's accesses, for the rest of the transaction. */
+        void certifyRead(Access read);
+
         /** Adds the wait for the disk space of the statement's deletions to {@code confirmation}. */
         CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(
                 CompletableFuture<@Nullable Void> confirmation, boolean isRestartable);
@@ -954,6 +957,7 @@ final class TransactionLocks {
             if (!snapshot.isUnverified() && canAdvancePastChild()) {
                 throw restartStaleStatement();
             }
+            certifyExaminedRows();
             List<Access> accesses = snapshot.isUnverified()
                     ? statement.getAccesses()
                     : concat(concat(reads, claims.writtenKeys), concat(claims.currentReads, claims.definitionReads));
@@ -969,6 +973,24 @@ final class TransactionLocks {
                 }
                 return completeConfirmation();
             });
+        }
+
+        /** See {@link ExaminedRows}. It precedes the validation, which finds a writer that has committed meanwhile. */
+        private void certifyExaminedRows() {
+            List<Access> examined = claims.examinedReads;
+            if (examined.isEmpty()) {
+                return;
+            }
+            ExaminedRows.listLockedReads(examined, manager.listWriteLocks(owner, examined))
+                    .forEach(statement::certifyRead);
+            if (statement.hasWrites()) {
+                // A writer that no validation finds may in turn have missed the writes of this transaction.
+                ConflictWindow window = services.appliedState().getWindow();
+                long seqno = snapshot.getCurrent().getSeqno();
+                examined.stream()
+                        .filter(read -> window.hasConflict(read, seqno))
+                        .forEach(statement::certifyRead);
+            }
         }
 
         /** Returns whether the snapshot lacks a child of a locked parent, and can move so that later reads include it. */

@@ -50,6 +50,27 @@ class ReadCommittedGapTest {
         assertThat(cluster.tryStatement(first, "COMMIT")).isZero();
     }
 
+    /** In MySQL each query waits for the row of the other transaction, so one is the victim of a deadlock. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM job WHERE done = 2 FOR UPDATE                                   | 1213
+            SELECT COUNT(*) FROM job WHERE done = 2 FOR SHARE                              | 1213
+            SELECT id FROM job WHERE done = 2 FOR UPDATE NOWAIT                            | 1213
+            SELECT id FROM job FORCE INDEX (queue) WHERE queue = 1 AND done = 2 FOR UPDATE | 1213
+            SELECT id FROM job WHERE done = 2 AND id % 2 = :parity FOR UPDATE              | 0
+            """)
+    void lockingReadsDoNotBothMissTheUncommittedUpdateOfTheOther(String query, int expectedError) {
+        cluster.executeScript(first, "UPDATE job SET done = 2 WHERE id = 5");
+        cluster.executeScript(
+                second, "SET transaction_isolation = 'READ-COMMITTED'; BEGIN; UPDATE job SET done = 2 WHERE id = 6");
+        cluster.executeScript(first, query.replace(":parity", "1"));
+        cluster.executeScript(second, query.replace(":parity", "0"));
+
+        cluster.executeScript(first, "COMMIT");
+
+        assertThat(cluster.tryStatement(second, "COMMIT")).isEqualTo(expectedError);
+    }
+
     @Test
     void deleteCommitsAfterAMatchingRowWasInserted() {
         cluster.executeScript(first, "DELETE FROM job WHERE done = 1");
