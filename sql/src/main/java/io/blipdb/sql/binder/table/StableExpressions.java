@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * Recognizes the generated columns whose results for well-formed values have not changed since the {@link RulesVersion}
  * of their table. They stay in use while the migration verifies them. Releases differ mostly in conversions between
- * types, so an operation is listed with the operand types that it need not convert.
+ * types, so an operation is listed with the operand types that it need not convert. Since release 0.3.0 few results have
+ * changed, so for its tables an unlisted function counts too, unless it takes or returns a fractional number.
  */
 record StableExpressions(Column column, Table table) {
     static boolean isStable(Column column, Table table) {
@@ -110,7 +111,8 @@ record StableExpressions(Column column, Table table) {
             case "ifnull", "coalesce" -> arguments.stream().allMatch(result -> isStableResult(result, call));
             case "nullif", "greatest", "least" -> areComparable(arguments);
             case "isnull" -> true;
-            default -> false;
+            case "charset", "collation", "coercibility" -> false;
+            default -> !isBefore(RulesVersion.RELEASE_0_3) && areTexts(arguments) && hasStableText(call);
         };
     }
 
@@ -134,7 +136,16 @@ record StableExpressions(Column column, Table table) {
         return source.kind() == TypeKind.NULL
                 || (source.isNumeric() && target.isNumeric())
                 || (source.isTemporal() && target.isTemporal())
-                || (isText(source) && !target.isNumeric() && !target.isTemporal());
+                || (hasStableText(node) && !target.isNumeric() && !target.isTemporal())
+                || (source.isString()
+                        && !isBefore(RulesVersion.RELEASE_0_3)
+                        && (target.isTemporal() || !containsTemporal(node)));
+    }
+
+    /** Text that is computed from a date or time can have that value's number, which release 0.3.0 did not use. */
+    private boolean containsTemporal(ExpressionNode node) {
+        return getType(node).isTemporal()
+                || ExpressionNodes.getChildren(node).stream().anyMatch(this::containsTemporal);
     }
 
     private boolean isStableResult(ExpressionNode result, ExpressionNode conditional) {
@@ -159,13 +170,14 @@ record StableExpressions(Column column, Table table) {
     }
 
     private boolean areTexts(List<ExpressionNode> operands) {
-        return haveTypes(operands, StableExpressions::isText);
+        return operands.stream().allMatch(this::hasStableText);
     }
 
-    /** Returns whether all releases give a value of {@code type} the same text. */
-    private static boolean isText(SqlType type) {
+    /** Returns whether all releases give the value of {@code node} the same text. The scale of a computed DECIMAL varies. */
+    private boolean hasStableText(ExpressionNode node) {
+        SqlType type = getType(node);
         return type.family() != TypeFamily.DOUBLE
-                && type.family() != TypeFamily.DECIMAL
+                && (type.family() != TypeFamily.DECIMAL || node instanceof ExpressionNode.ColumnReference)
                 && type.kind() != TypeKind.BIT
                 && (type.zerofillWidth() == null || type.kind() == TypeKind.YEAR);
     }

@@ -7,6 +7,7 @@ import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.RulesVersion;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
+import io.blipdb.sql.executor.write.table.MigrationGate;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.time.Duration;
@@ -49,7 +50,13 @@ class ValueMigrationTest {
                 "INT AS (IF(email IS NULL, NULL, quantity))",
                 "VARCHAR(60) AS (CASE quantity WHEN 0 THEN NULL ELSE CONCAT(email, '-', quantity) END)",
                 "DATE AS (day + INTERVAL quantity DAY)",
-                "BINARY(16) AS (UNHEX(MD5(email))) STORED"
+                "BINARY(16) AS (UNHEX(MD5(email))) STORED",
+                "DATE AS (IFNULL(day, '9999-12-31')) STORED",
+                "BINARY(16) AS (UUID_TO_BIN(MD5(email)))",
+                "VARCHAR(40) AS (REGEXP_REPLACE(email, '[^a-z]', ''))",
+                "CHAR(7) AS (DATE_FORMAT(day, '%Y-%m'))",
+                "CHAR(32) AS (MD5(CONCAT(email, price))) STORED",
+                "INT AS (CAST(SUBSTRING(CONCAT('A', quantity), 2) AS UNSIGNED))"
             })
     void ordinaryColumnStaysInUseWhileItIsVerified(String definition) {
         client.execute("""
@@ -72,6 +79,25 @@ class ValueMigrationTest {
         tables.migrateAll();
         assertThat(tables.listUnmigrated()).isEmpty();
         assertThat(tables.getTable("t").getIndexes()).isEqualTo(before.getIndexes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "VARCHAR(20) AS (CONCAT(price - price))",
+                "VARCHAR(40) AS (TO_BASE64(COALESCE(weight, 0)))",
+                "BIGINT AS (IF(price > 0, NULLIF(day, '2027-01-01'), NULL) + 0)",
+                "DATE AS (JSON_VALUE(details, '$.at' RETURNING DATE))",
+                "VARCHAR(20) AS (CHARSET(details))"
+            })
+    void uniqueKeyOnAChangedResultDelaysWrites(String definition) {
+        client.execute("CREATE TABLE t (price DECIMAL(6, 2), weight FLOAT, day DATE, details JSON, derived %s UNIQUE)"
+                .formatted(definition));
+        tables.rewriteTables(RulesVersion.RELEASE_0_3, record -> record);
+
+        assertThat(MigrationGate.listBlockingTables(
+                        tables.getTable("t"), tables.getTransactions().cache().getLocalCatalog()))
+                .isNotEmpty();
     }
 
     @Test
