@@ -98,6 +98,20 @@ public final class Table {
         return definition.pendingChange();
     }
 
+    /** Returns whether the pending change is a migration that only reads this table's own rows. */
+    public boolean isBeingVerified() {
+        SchemaChange change = getPendingChange();
+        return change != null
+                && change.verifiesRules()
+                && change.validatedForeignKeys().isEmpty()
+                && change.target().indexes().equals(getIndexes());
+    }
+
+    /** Returns whether a pending change, other than a verification, will replace this table. */
+    public boolean isBeingReplaced() {
+        return getPendingChange() != null && !isBeingVerified();
+    }
+
     public TableLayout getLayout() {
         return layout;
     }

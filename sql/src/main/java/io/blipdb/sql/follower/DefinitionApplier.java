@@ -41,7 +41,7 @@ final class DefinitionApplier {
     boolean hasTakenEffect(StartedDefinition started) throws InterruptedException {
         while (true) {
             Catalog catalog = session.readCatalog();
-            if (findTables(catalog, started.tableNames()).allMatch(table -> table.getPendingChange() == null)) {
+            if (findTables(catalog, started.tableNames()).noneMatch(Table::isBeingReplaced)) {
                 return started.tableNames().isEmpty()
                         || !computeFingerprint(catalog, started.tableNames()).equals(started.fingerprint());
             }

@@ -79,7 +79,7 @@ final class TableChanges {
      */
     private void yieldToEdit(Table changing, Transaction transaction) {
         QualifiedName name = changing.getQualifiedName();
-        if (!isBeingVerified(changing)) {
+        if (changing.isBeingReplaced()) {
             throw new PendingChangeException(name);
         }
         int changeId = Objects.requireNonNull(changing.getPendingChange()).id();
@@ -90,22 +90,13 @@ final class TableChanges {
         }
     }
 
-    /** Returns whether the pending change of {@code table} is a migration that only reads the table's own rows. */
-    private static boolean isBeingVerified(Table table) {
-        SchemaChange change = table.getPendingChange();
-        return change != null
-                && change.verifiesRules()
-                && change.validatedForeignKeys().isEmpty()
-                && change.target().indexes().equals(table.getIndexes());
-    }
-
     /** Open transactions write the same rows before and after a verification, so its start and success need not fail them. */
     private static boolean concernsOnlyVerification(Table oldTable, Table newTable) {
         SchemaChange oldChange = oldTable.getPendingChange();
         if (oldChange != null) {
-            return isBeingVerified(oldTable) && hasSameRecord(oldChange.target(), newTable.getDefinition());
+            return oldTable.isBeingVerified() && hasSameRecord(oldChange.target(), newTable.getDefinition());
         }
-        return isBeingVerified(newTable)
+        return newTable.isBeingVerified()
                 || (oldTable.getDefinition().rulesVersion() != RulesVersion.CURRENT
                         && hasSameRecord(
                                 oldTable.getDefinition().withRulesVersion(RulesVersion.CURRENT),

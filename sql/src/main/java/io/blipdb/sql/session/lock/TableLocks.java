@@ -329,8 +329,8 @@ public final class TableLocks {
     /** A schema change in progress would replace its table under the lock. */
     private boolean areAvailable(List<TableUse> uses, Catalog catalog) {
         return omitDroppedTables(uses, catalog).stream()
-                .allMatch(use -> catalog.getTable(use.table()).getPendingChange() == null
-                        && findExcludingLock(catalog, use) == null);
+                .allMatch(use ->
+                        !catalog.getTable(use.table()).isBeingReplaced() && findExcludingLock(catalog, use) == null);
     }
 
     private String getRowName(TableUse use) {
