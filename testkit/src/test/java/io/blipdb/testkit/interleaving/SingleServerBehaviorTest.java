@@ -60,8 +60,8 @@ class SingleServerBehaviorTest {
         SimulatedConnection monitor = cluster.openConnection(0);
         SimulatedConnection clerk = cluster.openConnection(0, "clerk");
 
-        execute(monitor, "SHOW STATUS", "SHOW VARIABLES", "SHOW PROCESSLIST", "USE performance_schema", "SELECT 1");
-        assertThat(List.of(
+        execute(monitor, "SHOW STATUS", "SHOW VARIABLES", "USE performance_schema", "SELECT 1");
+        assertThat(List.of("SHOW PROCESSLIST",
                         "USE d",
                         "SET GLOBAL slow_query_log = OFF",
                         "SET ROLE NONE",

@@ -147,8 +147,9 @@ class ConcurrentWriteTest {
             INSERT INTO events (id) VALUES (2); INSERT INTO events (id) VALUES (3) | 2
             INSERT INTO events (id) VALUES (2); DELETE FROM events WHERE id = 1 | 2
             INSERT INTO orders (event_id) VALUES (1) | 1
-            INSERT INTO notes (note) VALUES (1) | 0
-            INSERT INTO notes (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 1
+            INSERT INTO notes (note) VALUES (1) | 1
+            INSERT INTO notes (note) VALUES (1); INSERT INTO notes (note) VALUES (2) | 1
+            INSERT INTO notes (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 2
             SELECT * FROM events WHERE id = 1 FOR UPDATE; DELETE FROM orders; INSERT INTO events (id) VALUES (2) | 3
             SELECT * FROM events WHERE id = 1 FOR UPDATE; UPDATE events SET remaining = 0 WHERE id = 1 | 1
             """)
