@@ -27,3 +27,7 @@ That is one round for each such table, and not for each insert. A first statemen
 Asking every node for the ids of its open transactions was rejected: a routed transaction whose node has failed is on no node, and the open transaction would still get 1213.
 
 **Test.** `autoIncrementResetSkipsTheIdOfAnOpenTransaction` and `autoIncrementResetWaitsForEachOfOverlappingInserters` of `DefinitionLockTest`.
+
+**Cost of that round.** At first every insert of generated keys took the lock. `SimulatedFlowControlTest` noticed: beside a transaction of 128 MiB, the slowest small one took 37 to 120 ms in ten seeds
+(median 71), against 32 to 78 (median 40) before, because it passed the log twice. A table without any key has no counter that DDL can lower, so its inserts take no lock again, and those are what the simulator sends.
+A transaction's first insert with `AUTO_INCREMENT` and no other index still pays the round. Only a lock that is sent but not awaited would remove it.

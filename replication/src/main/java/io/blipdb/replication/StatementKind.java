@@ -16,12 +16,18 @@ public enum StatementKind {
     WRITE,
     /** Like WRITE, for an insert whose unique keys are all generated, so that they claim nothing. */
     APPEND,
+    /** Like APPEND, for keys from a counter that DDL can lower. That DDL has to wait for the transaction. */
+    COUNTED_APPEND,
     /** A write with a locking clause. It locks like QUERY. */
     LOCKING_WRITE,
     /** The only statement of its transaction. The locks of its reads are explicit if it writes and reads many rows. */
     AUTOCOMMIT,
     /** Like AUTOCOMMIT, for a batch that yields to other transactions however many rows it reads. */
     BACKGROUND;
+
+    public boolean isAppend() {
+        return this == APPEND || this == COUNTED_APPEND;
+    }
 
     /** Returns whether the statement is the only one of its transaction. */
     public boolean isSingleStatement() {

@@ -48,6 +48,13 @@ public final class MappedWitness implements Witness {
         memory.putLong(ATTACHMENT_OFFSET, attachmentId);
     }
 
+    /** Makes the witness in {@code file} accept the next attachment. It is for fault injection, whose volume stays on its machine. */
+    public static void forgetAttachment(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, UNKNOWN_ATTACHMENT), ATTACHMENT_OFFSET);
+        }
+    }
+
     @Override
     public @Nullable State readState() {
         byte slotIndex = memory.get(0);

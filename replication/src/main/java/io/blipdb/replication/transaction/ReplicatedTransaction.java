@@ -762,7 +762,7 @@ public final class ReplicatedTransaction implements Transaction {
     private boolean isWriteAtRepeatableRead() {
         return isolationLevel == IsolationLevel.REPEATABLE_READ
                 && switch (settings.getStatementKind()) {
-                    case WRITE, APPEND, LOCKING_WRITE -> true;
+                    case WRITE, APPEND, COUNTED_APPEND, LOCKING_WRITE -> true;
                     case AUTOCOMMIT -> !singleQuery;
                     case QUERY, CONTENDED_QUERY, BACKGROUND -> false;
                 };

@@ -317,9 +317,8 @@ final class TransactionLocks {
     /** Claims the insert lock of {@code key}. No client can observe the uncommitted insert of a single statement. */
     void claimInsert(byte[] key, boolean isUnique) {
         List<Access> inserts = isUnique ? claims.insertedKeys : claims.insertedEntries;
-        int maxCount = isUnique && settings.getStatementKind() != StatementKind.APPEND
-                ? InsertLocks.MAX_COUNT
-                : LockSets.MAX_LOCK_COUNT;
+        int maxCount =
+                isUnique && !settings.getStatementKind().isAppend() ? InsertLocks.MAX_COUNT : LockSets.MAX_LOCK_COUNT;
         if (excludesReaders() && inserts.size() < maxCount) {
             inserts.add(InsertLocks.createInsertLock(key));
         }
@@ -473,7 +472,7 @@ final class TransactionLocks {
             return false;
         }
         return settings.getStatementKind() == StatementKind.WRITE
-                || (settings.getStatementKind() == StatementKind.APPEND && !claims.indexEntries.isEmpty());
+                || (settings.getStatementKind().isAppend() && !claims.indexEntries.isEmpty());
     }
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
@@ -515,7 +514,7 @@ final class TransactionLocks {
     private boolean locksPlainReads() {
         return switch (settings.getStatementKind()) {
             case QUERY, CONTENDED_QUERY -> false;
-            case WRITE, APPEND, LOCKING_WRITE ->
+            case WRITE, APPEND, COUNTED_APPEND, LOCKING_WRITE ->
                 claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             case AUTOCOMMIT ->
                 (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
@@ -826,7 +825,8 @@ final class TransactionLocks {
         private boolean exceedsLockTable(List<Access> writeLocks) {
             return switch (settings.getStatementKind()) {
                 case WRITE -> !manager.hasRoomForWrites(owner, concat(reads, writeLocks));
-                case APPEND -> !claims.hasReads() && !manager.hasRoomForOptionalLocks(owner, writeLocks);
+                case APPEND, COUNTED_APPEND ->
+                    !claims.hasReads() && !manager.hasRoomForOptionalLocks(owner, writeLocks);
                 default -> false;
             };
         }
@@ -884,6 +884,7 @@ final class TransactionLocks {
         /** One explicit lock in the table makes a change of its keys, or of its AUTO_INCREMENT counter, wait for an inserter. */
         private CompletableFuture<@Nullable Void> lockRemainingClaims() {
             if (claims.insertedKeys.isEmpty()
+                    || settings.getStatementKind() == StatementKind.APPEND
                     || manager.holdsLockInKeyspace(
                             owner,
                             Keys.getKeyspaceId(claims.insertedKeys.getFirst().key()))) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.replication.StatementKind;
 import java.util.List;
 
 /**
@@ -41,9 +42,9 @@ public interface ExecutableStatement {
         return false;
     }
 
-    /** Returns whether it inserts rows that no other row can be a duplicate of. */
-    default boolean generatesAllKeys() {
-        return false;
+    /** Returns how a write without a locking clause locks in a transaction of several statements. */
+    default StatementKind getWriteKind() {
+        return StatementKind.WRITE;
     }
 
     void execute(StatementContext context, ResultSink sink);

@@ -61,7 +61,8 @@ class SingleServerBehaviorTest {
         SimulatedConnection clerk = cluster.openConnection(0, "clerk");
 
         execute(monitor, "SHOW STATUS", "SHOW VARIABLES", "USE performance_schema", "SELECT 1");
-        assertThat(List.of("SHOW PROCESSLIST",
+        assertThat(List.of(
+                        "SHOW PROCESSLIST",
                         "USE d",
                         "SET GLOBAL slow_query_log = OFF",
                         "SET ROLE NONE",

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.replication.StatementKind;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
@@ -31,6 +32,14 @@ public record InsertStatement(
     @Override
     public boolean needsReadBarrier() {
         return autoIncrement != null;
+    }
+
+    @Override
+    public StatementKind getWriteKind() {
+        if (!generatesAllKeys) {
+            return StatementKind.WRITE;
+        }
+        return autoIncrement == null ? StatementKind.APPEND : StatementKind.COUNTED_APPEND;
     }
 
     @Override

@@ -33,6 +33,7 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
     }
 
     /** Returns the source of size estimates. */
+    @Override
     TransactionManager getTransactionManager();
 
     /** Returns the system table with this name, or null if there is none. */

@@ -106,7 +106,7 @@ public record Plan(
         if (hasLockingRead) {
             return StatementKind.LOCKING_WRITE;
         }
-        return executable.generatesAllKeys() ? StatementKind.APPEND : StatementKind.WRITE;
+        return executable.getWriteKind();
     }
 
     /** Returns whether the statement is a locking read or a write that may use the parent table of a foreign key. */

@@ -1,6 +1,7 @@
 package io.blipdb.testkit.history.fault;
 
 import com.google.common.io.MoreFiles;
+import io.blipdb.group.runtime.MappedWitness;
 import io.blipdb.server.node.WitnessFile;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
@@ -42,11 +43,16 @@ record DiskFaults(CheckedCluster cluster) {
         Files.deleteIfExists(WitnessFile.getPath(cluster.getNode(nodeIndex).getConfig()));
     }
 
-    /** Kills the nodes and discards what they had not synced. */
+    /**
+     * Kills the nodes and discards what they had not synced. That takes a remount, which a node would count as a reboot, so
+     * it is hidden from their witnesses.
+     */
     void cutPower(List<Integer> nodeIndexes) throws IOException {
         cluster.killNodes(nodeIndexes);
         for (int nodeIndex : nodeIndexes) {
             cluster.getHosts().getVolume(nodeIndex).dropUnsyncedWrites();
+            MappedWitness.forgetAttachment(
+                    WitnessFile.getPath(cluster.getNode(nodeIndex).getConfig()));
         }
     }
 
