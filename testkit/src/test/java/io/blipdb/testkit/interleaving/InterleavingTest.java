@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.regex.Pattern;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -66,6 +67,18 @@ class InterleavingTest {
                 .addAll(StatementForms.DELTAS)
                 .build();
         assertThat(findViolations(Scenario.TWO_STATEMENTS, forms, scaleSampleCount(300), isolationLevel))
+                .isEmpty();
+    }
+
+    /** Covers the scans that {@link StatementForms#ROW_LOCKING} omits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SET code|SET section", "section = 1|code = 20"})
+    void lockingScansAreSerializableAtReadCommittedIfNoKeyEntersTheirGaps(String omittedFormsRegex) throws Exception {
+        Pattern omitted = Pattern.compile("INTO seat|SET id|" + omittedFormsRegex);
+        List<String> forms = StatementForms.LOCKING.stream()
+                .filter(omitted.asPredicate().negate())
+                .toList();
+        assertThat(findViolations(Scenario.TWO_STATEMENTS, forms, scaleSampleCount(150), "READ COMMITTED"))
                 .isEmpty();
     }
 
