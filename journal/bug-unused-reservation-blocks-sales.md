@@ -17,4 +17,4 @@ they reduced the 1213 errors from 875 beside 4,598 sales to none beside 2,846.
 
 **Test.** `lockWaitTimeoutReleasesTheReservation`, `secondSaleOfAHolderPassesItsWaiter` and `saleThatMatchesNoRowAfterItsWaitReleasesTheReservation` of `HotCounterTest`. Two expected failures there show the rest.
 
-**Closed** in 0.4.0. A sale [withdraws](counter-reservations.md) its reservation while it waits, and `ROLLBACK TO SAVEPOINT` releases one. The undone sale stays a certified read.
+**Closed** in 0.4.0. A sale [withdraws](counter-reservations.md) its reservation while it waits. The wait for an undone sale stays: MySQL 8.4 has it too, and a release failed the holder.

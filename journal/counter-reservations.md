@@ -26,7 +26,9 @@ The locks of a sale count as promised, like those of any `UPDATE`. At first they
 | An upgrade passes every increment lock | Each running sale would lose its commit and be replayed. |
 | Shapes that use their counter lock it at once | The first transactions of a shape still deadlock. `isObservedCounter` already does that after the first. |
 | No reservation far from the guard | One large sale or `SET remaining = 0` covers any distance. |
-| Keep the reservation after `ROLLBACK TO SAVEPOINT` | Other sales wait for units that nobody wants. The price of the release is 1213 for the holder if they are gone at its commit. |
+
+**Tried and undone.** `ROLLBACK TO SAVEPOINT` released a reservation, so that no sale waits for units that nobody wants. The holder then got 1213 if they were gone at its commit:
+168 of about 3,200 transactions in a test with two undone sales in three, against 5 of about 2,300 with the reservation kept. MySQL 8.4 keeps the row locked, and commits both.
 
 **Inherent.** Two holders that each need the other's units deadlock: both have been answered, where InnoDB would have made the second wait at its first sale.
 

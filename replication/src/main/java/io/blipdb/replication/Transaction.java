@@ -2,6 +2,7 @@ package io.blipdb.replication;
 
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,12 @@ public interface Transaction extends AutoCloseable {
     boolean holdsLockInKeyspace(int keyspaceId);
 
     /**
+     * Releases the locks in {@code keyspaceIds} in the background, unless an earlier statement has locked or written there.
+     * They are then those of a discarded execution, which was granted them behind a table lock.
+     */
+    void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds);
+
+    /**
      * A statement that changes of its {@link #requireUnchanged catalog records} keep restarting locks those records. This
      * releases such locks in the background, before the statement waits for something that the lock table does not know.
      */
@@ -276,7 +283,7 @@ public interface Transaction extends AutoCloseable {
     void rollbackTo(Savepoint savepoint);
 
     /**
-     * Follows a {@link #rollbackTo} between statements. Releases the locks of its inserts and the reservations of its deltas, without a
+     * Follows a {@link #rollbackTo} between statements. Releases the locks of its inserts, without a
      * wait. What they have told the client counts as plain reads.
      */
     void releaseUndoneWrites();

@@ -22,6 +22,7 @@ import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.upgrade.ConvertedHolder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -231,6 +232,19 @@ public final class LockManager {
             var _ = releaseProvisionalLocks(owner, heldLocks);
             heldLocks = heldLocks.subList(LockSets.countFittingLocks(heldLocks), heldLocks.size());
         }
+    }
+
+    /** Releases the locks of {@code owner} in {@code keyspaceIds}, and its reservations of counters there, without a wait. */
+    public void releaseKeyspaceLocks(LockOwner owner, Collection<Integer> keyspaceIds) {
+        List<Access> locks = table.readTable(current -> Optional.ofNullable(current.findHolder(owner.id)).stream()
+                .flatMap(holder -> holder.grantedLocks.stream())
+                .map(lock -> lock.access)
+                .filter(lock -> keyspaceIds.contains(Keys.getKeyspaceId(
+                        ReservationLocks.isReservation(lock)
+                                ? ReservationLocks.extractCounterKey(lock).bytes()
+                                : lock.key())))
+                .toList());
+        releaseUnusedLocks(owner, locks);
     }
 
     /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */

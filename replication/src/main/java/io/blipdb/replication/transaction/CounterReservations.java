@@ -104,6 +104,14 @@ final class CounterReservations {
         }
     }
 
+    /**
+     * Follows ROLLBACK TO SAVEPOINT. The row count of an undone delta is certified, so its units stay reserved, as its row
+     * stays locked in InnoDB.
+     */
+    void keepUnusedLocks() {
+        unusedLocks.clear();
+    }
+
     /** It does not wait, since the release precedes later requests in the log. A replay may yet need those reservations. */
     void releaseUnusedLocks() {
         if (!unusedLocks.isEmpty() && !settings.ignoresOpenInserts()) {

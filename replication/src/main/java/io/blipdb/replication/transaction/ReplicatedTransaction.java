@@ -31,6 +31,7 @@ import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -354,6 +355,11 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public boolean holdsLockInKeyspace(int keyspaceId) {
         return settings.hasLockOwner() && services.locks().holdsLockInKeyspace(settings.getLockOwner(), keyspaceId);
+    }
+
+    @Override
+    public void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
+        getData().getLocks().releaseUnconfirmedLocks(keyspaceIds);
     }
 
     @Override

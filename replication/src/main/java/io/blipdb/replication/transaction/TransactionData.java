@@ -209,7 +209,7 @@ final class TransactionData implements TransactionLocks.Statement {
     boolean addDelta(byte[] key, byte[] step, long columnMask) {
         TableEntry entry = getTable().getEntry(key);
         Write previous = getTable().findWrite(entry);
-        if (previous == null && services.contention().isObservedCounter(key)) {
+        if (previous == null && services.contention().isObservedCounter(key) && !locks.sharesCounter(key)) {
             return false;
         }
         List<byte[]> steps = List.of(step);
@@ -300,6 +300,7 @@ final class TransactionData implements TransactionLocks.Statement {
     void releaseUndoneWrites(@Nullable AccessKind readKind) {
         undoneInserts.convertInserts(getTable(), readKind);
         undoneInserts.convertReferences(getTable(), readKind);
+        locks.getReservations().keepUnusedLocks();
         releaseUnusedLocks();
     }
 

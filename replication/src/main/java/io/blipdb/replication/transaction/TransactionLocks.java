@@ -28,6 +28,7 @@ import io.blipdb.replication.lock.ReservationLocks;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -483,9 +484,12 @@ final class TransactionLocks {
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
     boolean isHotCounter(byte[] key) {
-        return services.contention().isHotCounter(key)
-                || manager.hasReservations(key)
-                || (holdsKeyLock(AccessKind.DELTA, key) && !holdsKeyLock(AccessKind.EXCLUSIVE, key));
+        return services.contention().isHotCounter(key) || manager.hasReservations(key) || sharesCounter(key);
+    }
+
+    /** Returns whether the transaction holds only the increment lock of {@code key}. An upgrade would pass other holders. */
+    boolean sharesCounter(byte[] key) {
+        return holdsKeyLock(AccessKind.DELTA, key) && !holdsKeyLock(AccessKind.EXCLUSIVE, key);
     }
 
     private boolean holdsKeyLock(AccessKind kind, byte[] key) {
@@ -631,6 +635,16 @@ final class TransactionLocks {
             statementStartSeqno = services.appliedState().getAppliedSeqno();
             return ReplicatedTransaction.COMPLETED;
         });
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#releaseUnconfirmedLocks}. */
+    void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
+        Predicate<Access> needsLock = access -> access.kind() != AccessKind.READ
+                && access.kind() != AccessKind.SNAPSHOT_READ
+                && keyspaceIds.contains(Keys.getKeyspaceId(access.key()));
+        if (settings.hasLockOwner() && statement.getEarlierAccesses().stream().noneMatch(needsLock)) {
+            manager.releaseKeyspaceLocks(settings.getLockOwner(), keyspaceIds);
+        }
     }
 
     /** See {@link io.blipdb.replication.Transaction#releaseDefinitionLocks}. */

@@ -40,6 +40,9 @@ final class TableLockWait {
             }
             if (isExcluded(latestCatalog, use)) {
                 ExcludingLock lock = locks.findExcludingLock(latestCatalog, use);
+                if (lock != null) {
+                    lock.releaseUnconfirmedLocks(transaction);
+                }
                 if (lock != null && lock.mayWaitFor(transaction)) {
                     throw new TransactionException(
                             TransactionException.Reason.DEADLOCK,

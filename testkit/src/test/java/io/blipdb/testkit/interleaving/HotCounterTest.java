@@ -248,10 +248,30 @@ class HotCounterTest {
     }
 
     @Test
-    void rollbackToASavepointReleasesTheReservation() {
+    void undoneSaleKeepsItsUnitAsInInnoDb() {
         cluster.executeScript(first, "SAVEPOINT s; " + formatSale(1) + "; ROLLBACK TO s");
+        CompletableFuture<Response> sale = cluster.startStatement(second, formatSale(1));
+        assertThat(sale).isNotDone();
 
-        assertLaterSaleSucceeds(second);
+        cluster.executeScript(first, "COMMIT");
+
+        assertThat(cluster.awaitResult(sale).errorNumber()).isZero();
+        cluster.executeScript(second, "COMMIT");
+        assertRemaining("0");
+    }
+
+    /** As an ordinary update, the waiter would pass the other holder and be the victim for taking its unit. */
+    @Test
+    void saleThatHasWaitedStaysADeltaAfterItsCounterWasRead() {
+        SimulatedConnection reader = cluster.openConnection(2);
+        assertThat(cluster.tryStatement(second, formatSale(2))).isEqualTo(1205);
+        cluster.executeScript(reader, "SET innodb_lock_wait_timeout = 1; BEGIN; " + formatSale(1));
+        assertThat(cluster.tryStatement(reader, "SELECT remaining FROM d.stock WHERE id = 2"))
+                .isEqualTo(1205);
+        cluster.executeScript(reader, "ROLLBACK; BEGIN; INSERT INTO d.stock VALUES (3, 1)");
+        var _ = cluster.startStatement(first, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
+
+        assertThat(cluster.tryStatement(second, formatSale(2))).isEqualTo(1205);
     }
 
     @Test

@@ -75,11 +75,13 @@ class SaleMoveTest {
     }
 
     @Test
-    void rollbackToASavepointReleasesTheMovedReservation() {
+    void movedReservationOutlastsARollbackToASavepoint() {
         moveBuyer();
 
         router.executeRequest(buyer, "ROLLBACK TO s");
 
+        assertThat(router.tryRequest(other, SALE).errorNumber()).isEqualTo(1205);
+        router.executeRequest(buyer, "COMMIT");
         assertThat(router.tryRequest(other, SALE).errorNumber()).isZero();
     }
 

@@ -13,6 +13,7 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     @Override
     public boolean holdsLockInKeyspace(int keyspaceId) {
         return replicated.holdsLockInKeyspace(keyspaceId);
+    }
+
+    @Override
+    public void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
+        replicated.releaseUnconfirmedLocks(keyspaceIds);
     }
 
     @Override

@@ -29,25 +29,29 @@ class RolledBackDeltaTest {
                 CREATE TABLE hold (id INT PRIMARY KEY);
                 INSERT INTO event VALUES (1, 0, 1);
                 INSERT INTO flag VALUES (1, 0)""");
+        second.execute("SET innodb_lock_wait_timeout = 1");
     }
 
     @Test
-    void guardColumnThatTheDeltaDoesNotChangeStaysCertified() {
+    void guardColumnThatTheDeltaDoesNotChangeStaysReserved() {
         counter.beginWithDeltas(Map.of(first, BEGIN_SALE));
         first.execute("ROLLBACK TO s");
-        second.execute("UPDATE event SET capacity = capacity - 1 WHERE id = 1");
 
-        assertThat(first.getErrorNumber("INSERT INTO hold VALUES (1); COMMIT")).isEqualTo(1213);
+        assertThat(second.getErrorNumber("UPDATE event SET capacity = capacity - 1 WHERE id = 1"))
+                .isEqualTo(1205);
+        assertThat(first.getErrorNumber("INSERT INTO hold VALUES (1); COMMIT")).isZero();
     }
 
     @Test
-    void snapshotDoesNotAdvanceToAStateInWhichTheGuardIsFalse() {
+    void incrementCannotFalsifyTheGuard() {
         counter.beginWithDeltas(Map.of(first, BEGIN_SALE));
         first.execute("ROLLBACK TO s");
-        second.execute("UPDATE event SET sold = sold + 1 WHERE id = 1; UPDATE flag SET is_set = 1");
 
-        assertThat(first.getErrorNumber("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
-                .isEqualTo(1213);
+        assertThat(second.getErrorNumber("UPDATE event SET sold = sold + 1 WHERE id = 1"))
+                .isEqualTo(1205);
+        second.execute("UPDATE flag SET is_set = 1");
+        assertThat(first.queryRow("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
+                .isEqualTo("1");
     }
 
     @Test
