@@ -43,3 +43,12 @@ The RSA key belongs to the process. A router that moves a login between the key 
 Logs, archives and backups from before the conversion keep the earlier form until the password changes.
 
 Tests: `LoginSafetyTest`, `RestoredLoginTest` with seven driver configurations, and `AccountStatementsTest`.
+
+An independent test found two faults of the recovery:
+
+- A member with a wrong key replaced the ciphertext after a full login, so the healthy members could no longer open it, and the account alternated between the keys. A recovery now adds
+  its ciphertext. Keeping the earlier one exposes nothing that the earlier backups do not. A key fingerprint in the store was rejected, since it would refuse an operator who supplies the old key late.
+- With `mysql_native_password`, a recovered current password and an unrecovered retained one asked for different plugins in turn: MariaDB's client never returned, and others lost the connection.
+  Such an account now stays with the full login, which checks both.
+
+Tests: `CredentialVaultTest`, and `RestoredLoginTest.retainedNativePasswordIsRecoveredAfterTheCurrentOne`.

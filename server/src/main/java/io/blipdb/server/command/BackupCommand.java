@@ -6,6 +6,7 @@ import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
 import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.node.OfflineRecovery.Restoration;
 import io.blipdb.server.node.OfflineRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,10 +50,19 @@ public final class BackupCommand {
             @Parameters(paramLabel = "DIR", description = "The backup.") Path directory)
             throws IOException {
         NodeConfig config = configOption.readConfig();
+        Restoration restoration;
         if (options == null) {
-            System.out.printf("Restored the backup at seqno %d.%n", OfflineRecovery.restoreBackup(config, directory));
+            restoration = OfflineRecovery.restoreBackup(config, directory);
+            System.out.printf("Restored the backup at seqno %d.%n", restoration.seqno());
         } else {
-            restoreFromArchive(config, directory, options);
+            restoration = restoreFromArchive(config, directory, options);
+        }
+        if (restoration.foreignAccountCount() > 0) {
+            System.out.printf(
+                    "The passwords of %d accounts are encrypted with another key than %s. Before the start, copy the"
+                            + " encryption.key of the backup's cluster to every member. Otherwise each of these accounts"
+                            + " needs one login with TLS or with the server's RSA key.%n",
+                    restoration.foreignAccountCount(), config.getCredentials().getEncryptionKeyFile());
         }
         NodeCommand.printStartInstructions(config);
     }
@@ -86,17 +96,18 @@ public final class BackupCommand {
                 configOption.connectToNode().acceptArchiveGap());
     }
 
-    private static void restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)
+    private static Restoration restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)
             throws IOException {
         ArchiveReader archive = OfflineRecovery.openArchive(directory, options.archives);
         OffsetDateTime time = options.target.time;
         TimedSeqno found = time == null ? null : archive.findSeqno(time.toInstant());
         long seqno = found == null ? options.target.seqno : found.seqno();
-        OfflineRecovery.restoreToSeqno(config, directory, archive, seqno);
+        Restoration restoration = OfflineRecovery.restoreToSeqno(config, directory, archive, seqno);
         System.out.printf("Restored the backup and the archived log through seqno %d.%n", seqno);
         if (found != null) {
             System.out.printf("That includes every commit acknowledged before %s.%n", found.completeUntil());
         }
+        return restoration;
     }
 
     static final class ArchiveOptions {

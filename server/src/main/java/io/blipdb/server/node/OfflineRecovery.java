@@ -11,9 +11,14 @@ import io.blipdb.group.log.LogInspector.LogEnd;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.LogImporter;
 import io.blipdb.replication.apply.PersistentState;
+import io.blipdb.replication.node.Replica;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.server.config.NodeConfig;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.CredentialVault;
+import io.blipdb.sql.account.SecretCipher;
+import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.rocks.Backups;
 import java.io.IOException;
@@ -28,6 +33,9 @@ public final class OfflineRecovery {
     private interface DataLoader {
         void loadData(DataLayers layers) throws IOException;
     }
+
+    /** {@code foreignAccountCount} accounts of the backup have a password under another encryption key than the node's. */
+    public record Restoration(long seqno, long foreignAccountCount) {}
 
     private OfflineRecovery() {}
 
@@ -50,15 +58,15 @@ public final class OfflineRecovery {
     /** Keeps the node's data under a new cluster id, which members of the old cluster refuse. */
     public static void forceNewCluster(NodeConfig config) throws IOException {
         try (DataLayers layers = openLayers(config)) {
-            assignNewClusterId(layers);
+            var _ = assignNewClusterId(layers);
             new DivergenceMarker(config.dataDirectory()).delete();
         }
     }
 
-    /** Fills the node's empty data directory from a backup, and returns the backup's seqno. */
-    public static long restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
-        restoreData(config, layers -> layers.restoreStore(backupDirectory));
-        return readBackupPosition(backupDirectory).seqno();
+    /** Fills the node's empty data directory from a backup. */
+    public static Restoration restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
+        long foreignAccountCount = restoreData(config, layers -> layers.restoreStore(backupDirectory));
+        return new Restoration(readBackupPosition(backupDirectory).seqno(), foreignAccountCount);
     }
 
     /** Opens the part of {@code archives} that belongs to the cluster of a backup. */
@@ -80,7 +88,7 @@ public final class OfflineRecovery {
      * Fills the node's empty data directory from a backup, and its log from {@code archive} through {@code lastSeqno}.
      * The node applies that log when it starts.
      */
-    public static void restoreToSeqno(NodeConfig config, Path backupDirectory, ArchiveReader archive, long lastSeqno)
+    public static Restoration restoreToSeqno(NodeConfig config, Path backupDirectory, ArchiveReader archive, long lastSeqno)
             throws IOException {
         DeliveryPosition position = readBackupPosition(backupDirectory);
         checkArgument(
@@ -89,16 +97,23 @@ public final class OfflineRecovery {
                 position.seqno(),
                 lastSeqno);
         LogPosition start = ResumePoint.decode(position, listMembers(config)).position();
-        restoreData(config, layers -> {
+        long foreignAccountCount = restoreData(config, layers -> {
             LogImporter importer = layers.openGroup(StartMode.JOIN, _ -> {}).startImport(start, layers.getFailure());
             archive.readEntries(start.seqno() + 1, lastSeqno, importer::appendEntry);
             importer.syncEntries();
             layers.restoreStore(backupDirectory);
         });
+        return new Restoration(lastSeqno, foreignAccountCount);
     }
 
-    /** Leaves a complete origin, an empty directory, or, if the process is killed, a {@link RestoreMarker}. */
-    private static void restoreData(NodeConfig config, DataLoader loader) throws IOException {
+    /**
+     * Leaves a complete origin, an empty directory, or, if the process is killed, a {@link RestoreMarker}.
+     *
+     * @return the {@link Restoration#foreignAccountCount}
+     */
+    private static long restoreData(NodeConfig config, DataLoader loader) throws IOException {
+        var vault = new CredentialVault(new SecretCipher(config.getCredentials().readEncryptionKey()));
+        long foreignAccountCount;
         var marker = new RestoreMarker(config.dataDirectory());
         try (DataLayers layers = openLayers(config)) {
             if (marker.exists()) {
@@ -111,7 +126,11 @@ public final class OfflineRecovery {
             try (DataLayers layers = openLayers(config)) {
                 loader.loadData(layers);
             }
-            forceNewCluster(config);
+            try (DataLayers layers = openLayers(config)) {
+                var cache = new CatalogCache(assignNewClusterId(layers).getTransactionManager(), Credential.NO_PASSWORD);
+                foreignAccountCount = vault.countForeignAccounts(cache.getLocalCatalog().getAccounts().getAll());
+            }
+            new DivergenceMarker(config.dataDirectory()).delete();
         } catch (IOException | RuntimeException failure) {
             try (DataLayers layers = openLayers(config)) {
                 layers.deleteData();
@@ -120,6 +139,7 @@ public final class OfflineRecovery {
             throw failure;
         }
         marker.delete();
+        return foreignAccountCount;
     }
 
     private static DeliveryPosition readBackupPosition(Path backupDirectory) {
@@ -141,9 +161,10 @@ public final class OfflineRecovery {
         return new DataLayers(config);
     }
 
-    private static void assignNewClusterId(DataLayers layers) throws IOException {
+    private static Replica assignNewClusterId(DataLayers layers) throws IOException {
         GroupRuntime runtime = layers.openGroup(StartMode.FORCE_NEW_CLUSTER, _ -> {});
-        layers.startReplica(runtime);
+        Replica replica = layers.startReplica(runtime);
         CompletableFuture.anyOf(layers.getFailure(), runtime.syncLog()).join();
+        return replica;
     }
 }

@@ -9,8 +9,11 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Seals credentials for storage, and opens them for logins. A credential that was sealed under another key, as in a backup
@@ -35,13 +38,17 @@ public final class CredentialVault {
         SealedSecret sealed = credential.sealed();
         return sealed == null
                 ? credential.hasPassword() && !credential.configured()
-                : findRecoveredSecret(sealed).isPresent();
+                : findRecoveredSecret(sealed).isPresent() && sealed.decryptSecret(cipher).isEmpty();
     }
 
     /** Returns the form of {@code credential} to store. */
     public Credential sealCredential(Credential credential) {
+        SealedSecret sealed = credential.sealed();
         return (needsSealing(credential) ? openCredential(credential) : Optional.<Credential>empty())
-                .map(open -> open.withSealedSecret(SealedSecret.create(open.getSecret(), cipher)))
+                .map(open -> open.withSealedSecret(
+                        sealed == null
+                                ? SealedSecret.create(open.getSecret(), cipher)
+                                : sealed.addCiphertext(cipher.encrypt(open.getSecret()))))
                 .orElse(credential);
     }
 
@@ -50,9 +57,18 @@ public final class CredentialVault {
         SealedSecret sealed = credential.sealed();
         return sealed == null
                 ? Optional.of(credential)
-                : cipher.decrypt(sealed.ciphertext())
+                : sealed.decryptSecret(cipher)
                         .or(() -> findRecoveredSecret(sealed))
                         .map(credential::withSecret);
+    }
+
+    /** Returns how many of {@code accounts} have a credential that only a full login can recover. */
+    public long countForeignAccounts(Collection<Account> accounts) {
+        return accounts.stream()
+                .filter(account -> Stream.of(account.credential(), account.retainedCredential())
+                        .filter(Objects::nonNull)
+                        .anyMatch(credential -> openCredential(credential).isEmpty()))
+                .count();
     }
 
     /** Returns a number that increases whenever {@link #needsSealing} becomes true for a sealed credential. */

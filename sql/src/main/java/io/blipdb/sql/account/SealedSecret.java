@@ -1,20 +1,32 @@
 package io.blipdb.sql.account;
 
 import java.security.MessageDigest;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The part of a credential that would permit a login together with a recorded one.
  *
- * @param ciphertext that part, under the cluster's encryption key
+ * @param ciphertexts that part, under each encryption key with which a node has stored or recovered it. A member with a wrong
+ *     key therefore takes nothing from the others.
  * @param hash a salted hash of that part, with which a node that lacks the key can check a password
  */
-public record SealedSecret(byte[] ciphertext, byte[] salt, byte[] hash) {
+public record SealedSecret(List<byte[]> ciphertexts, byte[] salt, byte[] hash) {
     /** MySQL's count. The secret of a caching_sha2_password already depends on a slower hash. */
     private static final int ITERATION_COUNT = 5000;
 
     static SealedSecret create(byte[] secret, SecretCipher cipher) {
         byte[] salt = SecretCipher.createRandomBytes(EncryptedDigests.SALT_BYTES);
-        return new SealedSecret(cipher.encrypt(secret), salt, computeHash(secret, salt));
+        return new SealedSecret(List.of(cipher.encrypt(secret)), salt, computeHash(secret, salt));
+    }
+
+    SealedSecret addCiphertext(byte[] ciphertext) {
+        return new SealedSecret(Stream.concat(Stream.of(ciphertext), ciphertexts.stream()).toList(), salt, hash);
+    }
+
+    Optional<byte[]> decryptSecret(SecretCipher cipher) {
+        return ciphertexts.stream().map(cipher::decrypt).flatMap(Optional::stream).findFirst();
     }
 
     boolean matchesSecret(byte[] secret) {

@@ -29,6 +29,7 @@ final class CredentialSealing implements AutoCloseable {
             Thread.ofPlatform().name("credential-sealing").daemon().factory());
     private long checkedCatalogVersion = -1;
     private long checkedRecoveryCount;
+    private long foreignAccountCount;
 
     CredentialSealing(CatalogTransactions transactions, CredentialVault vault) {
         this.transactions = transactions;
@@ -52,7 +53,9 @@ final class CredentialSealing implements AutoCloseable {
             return;
         }
         try {
-            if (!listUnsealedAccounts(transactions.cache().getLocalCatalog()).isEmpty()) {
+            Catalog catalog = transactions.cache().getLocalCatalog();
+            reportForeignAccounts(catalog);
+            if (!listUnsealedAccounts(catalog).isEmpty()) {
                 transactions.executeEdit(editor -> {
                     listUnsealedAccounts(editor.getOriginalCatalog())
                             .forEach(account -> editor.putAccount(sealAccount(account)));
@@ -68,6 +71,17 @@ final class CredentialSealing implements AutoCloseable {
         }
         checkedCatalogVersion = catalogVersion;
         checkedRecoveryCount = recoveryCount;
+    }
+
+    private void reportForeignAccounts(Catalog catalog) {
+        long accountCount = vault.countForeignAccounts(catalog.getAccounts().getAll());
+        if (accountCount > foreignAccountCount) {
+            LOG.warn(
+                    "The passwords of {} accounts are encrypted with another encryption.key, so each needs a full login."
+                            + " Unless this cluster was restored without its key, that file differs between the members",
+                    accountCount);
+        }
+        foreignAccountCount = accountCount;
     }
 
     private List<Account> listUnsealedAccounts(Catalog catalog) {

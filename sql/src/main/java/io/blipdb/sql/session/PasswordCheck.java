@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Compares the proof of one login with the credentials of an account. */
 record PasswordCheck(
         String user, InetAddress address, PasswordProof proof, DigestCache digests, CredentialVault vault) {
+    private static final Login.Step NATIVE_PLUGIN_SWITCH =
+            new Login.PluginMismatch(AuthenticationPlugin.MYSQL_NATIVE_PASSWORD.getPluginName());
+
     /**
      * Returns nothing if the proof is valid, or else what is needed to decide that. Throws if it is invalid. An unknown
      * user, whose {@code account} is null, goes through the same exchange as one with a wrong password.
@@ -28,14 +31,19 @@ record PasswordCheck(
         if (account == null || account.retainedCredential() == null) {
             return checkCredential(account == null ? null : account.credential());
         }
+        List<Credential> credentials = List.of(account.credential(), account.retainedCredential());
+        // Only caching_sha2_password has a full login, which checks both passwords. Most clients switch their plugin once.
+        boolean needsFullLogin = credentials.stream().anyMatch(stored -> vault.openCredential(stored).isEmpty());
         Login.Result nextStep = null;
-        for (Credential credential : List.of(account.credential(), account.retainedCredential())) {
+        for (Credential credential : credentials) {
             try {
                 Optional<Login.Result> step = checkCredential(credential);
                 if (step.isEmpty()) {
                     return step;
                 }
-                nextStep = requireNonNullElse(nextStep, step.get());
+                if (!needsFullLogin || !step.get().equals(NATIVE_PLUGIN_SWITCH)) {
+                    nextStep = requireNonNullElse(nextStep, step.get());
+                }
             } catch (SqlException error) {
                 if (error.getCode() != ErrorCode.ACCESS_DENIED_ERROR) {
                     throw error;

@@ -78,6 +78,9 @@ class FirstLoginTest {
     private void logIn(String driver, String user, String password) throws Exception {
         int port = database.getPort(0);
         switch (driver) {
+            case "mysql", "mariadb" ->
+                ClientPrograms.runClient(
+                        driver, database, "--user=" + user, "--password=" + password, "--execute=DO 1");
             case "sysbench" ->
                 SystemCommands.runCommand(
                         "sysbench",

@@ -1,5 +1,6 @@
 package io.blipdb.testkit.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.server.local.LocalCluster;
@@ -38,6 +39,7 @@ class RestoredLoginTest {
 
     private static LocalCluster cluster;
     private static LocalRouters routers;
+    private static String restoreOutput;
 
     @BeforeAll
     static void restoreBackup(@TempDir Path directory) throws Exception {
@@ -55,12 +57,14 @@ class RestoredLoginTest {
                 }
                 statement.execute("CREATE USER clerk IDENTIFIED BY 'old'");
                 statement.execute("ALTER USER clerk IDENTIFIED BY 'new' RETAIN CURRENT PASSWORD");
+                statement.execute("CREATE USER courier IDENTIFIED WITH mysql_native_password BY 'old'");
+                statement.execute("ALTER USER courier IDENTIFIED BY 'new' RETAIN CURRENT PASSWORD");
             }
             SystemCommands.runCommand(
                     LAUNCHER, "backup", "create", "--config", node.getConfig().file(), backup);
         }
         cluster = LocalCluster.create(directory.resolve("restored"), 1);
-        SystemCommands.runCommand(
+        restoreOutput = SystemCommands.runCommand(
                 LAUNCHER,
                 "backup",
                 "restore",
@@ -78,6 +82,11 @@ class RestoredLoginTest {
         cluster.close();
     }
 
+    @Test
+    void restoreReportsTheAccountsThatNeedTheEarlierKey() {
+        assertThat(restoreOutput).contains("The passwords of %d accounts".formatted(2 * DRIVERS.size() + 2));
+    }
+
     @ParameterizedTest
     @FieldSource("DRIVERS")
     void driverNeedsOnlyTheRightPassword(String driver) throws Exception {
@@ -87,6 +96,17 @@ class RestoredLoginTest {
             assertThatThrownBy(() -> logIn(driver, user, "wrong")).hasMessageContaining("Access denied");
             logIn("jdbc:mariadb", user, PASSWORD);
         }
+    }
+
+    /** The client answers only one plugin switch, which the recovered password must not use up. */
+    @Test
+    void retainedNativePasswordIsRecoveredAfterTheCurrentOne() throws Exception {
+        logIn("mysql", "courier", "new");
+        for (String password : List.of("wrong", "")) {
+            assertThatThrownBy(() -> logIn("mysql", "courier", password)).hasMessageContaining("Access denied");
+        }
+        logIn("mysql", "courier", "old");
+        logIn("jdbc:mariadb", "courier", "old");
     }
 
     @Test
