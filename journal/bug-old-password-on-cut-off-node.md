@@ -28,3 +28,11 @@ Status and variables stay readable with the last password that the node knows. T
 login, so refusing them would lock Java monitors out of exactly the node that they have to report on.
 
 Tests: `LoginSafetyTest` and `ViewLeaseTest`.
+
+An independent test on three processes found three gaps:
+
+- The wait learned of the members' progress from heartbeats, through the published status, so each account statement took 55 ms. Members now confirm a seqno on request (`ViewProgress`),
+  and heartbeats only cover lost messages. A statement takes 9 to 11 ms on the same three cores, and `CREATE DATABASE` 4 ms.
+- `member remove` takes a paused node out of the view at once, while its lease lasts. The old password then listed its connections. A removed member is now awaited for another
+  `eviction_timeout`. Doing that after every view change would double the wait in an eviction.
+- `node reset-root-password` did not wait at all.

@@ -22,5 +22,7 @@ public enum Channel {
     /** Small reports that a member has prepared for a {@link Delivery.Preview}. */
     PREVIEWS,
     /** Reports of what the archives hold, and the entries that one lacks, from cluster version 5. */
-    ARCHIVE
+    ARCHIVE,
+    /** Small requests and reports that a member has applied a seqno, from cluster version 5. */
+    APPLY_CONFIRMATIONS
 }

@@ -64,8 +64,14 @@ public interface TransactionManager {
     /** Returns the lowest seqno that a reachable member of the view is known to have applied. */
     long getSlowestAppliedSeqno();
 
-    /** Returns whether every member of the view, reachable or not, is known to have applied {@code seqno}. */
+    /**
+     * Returns whether every member of the view, reachable or not, is known to have applied {@code seqno}. A member that an
+     * operator has removed counts for another eviction timeout, because it may not know of its removal.
+     */
     boolean isAppliedByView(long seqno);
+
+    /** Asks the members to report as soon as they have applied {@code seqno}, so that {@link #isAppliedByView} needs no heartbeat. */
+    void requestApplyConfirmations(long seqno);
 
     /** Returns whether the latest applied view has every configured member. */
     boolean isViewComplete();

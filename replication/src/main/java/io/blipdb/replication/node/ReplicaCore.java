@@ -71,6 +71,7 @@ public final class ReplicaCore {
     private final FullCopyService fullCopies;
     private final ChannelService channels;
     private final DrainedMemberDetector drainedMembers;
+    private final ViewProgress viewProgress;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
     private final GroupPeerMessenger archiveMessenger;
@@ -148,8 +149,9 @@ public final class ReplicaCore {
         messenger = new GroupPeerMessenger(group, applier, Channel.SESSIONS);
         trafficMessenger = new GroupPeerMessenger(group, applier, Channel.TRAFFIC);
         archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
-        transactionManager =
-                new ReplicaTransactionManager(messenger, services, store, group, applier, fullCopies, guard);
+        viewProgress = new ViewProgress(group, applier, appliedState, controlExecutor);
+        transactionManager = new ReplicaTransactionManager(
+                messenger, services, store, group, applier, viewProgress, fullCopies, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
                 new CoalescedTask(applyExecutor, () -> applier.onTick(events)),
@@ -297,6 +299,8 @@ public final class ReplicaCore {
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case ARCHIVE -> dispatchMessage(controlExecutor, archiveMessenger::handleMessage, senderId, payload);
+                case APPLY_CONFIRMATIONS ->
+                    dispatchMessage(controlExecutor, viewProgress::handleMessage, senderId, payload);
                 case RESOURCES ->
                     dispatchMessage(controlExecutor, services.resources()::handleReport, senderId, payload);
                 case PREVIEWS ->

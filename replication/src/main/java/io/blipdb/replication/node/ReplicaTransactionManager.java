@@ -37,6 +37,7 @@ record ReplicaTransactionManager(
         Store store,
         Group group,
         Applier applier,
+        ViewProgress viewProgress,
         FullCopyService fullCopies,
         FailureGuard guard)
         implements TransactionManager {
@@ -118,10 +119,12 @@ record ReplicaTransactionManager(
 
     @Override
     public boolean isAppliedByView(long seqno) {
-        return group.getStatus().listAllMembers().stream()
-                .filter(status -> status.member().id() != getLocalMemberId())
-                .allMatch(status -> status.appliedSeqno() >= seqno
-                        || !isMemberInView(status.member().id()));
+        return viewProgress.isAppliedByView(seqno);
+    }
+
+    @Override
+    public void requestApplyConfirmations(long seqno) {
+        viewProgress.requestConfirmations(seqno);
     }
 
     @Override

@@ -88,8 +88,8 @@ public final class OfflineRecovery {
      * Fills the node's empty data directory from a backup, and its log from {@code archive} through {@code lastSeqno}.
      * The node applies that log when it starts.
      */
-    public static Restoration restoreToSeqno(NodeConfig config, Path backupDirectory, ArchiveReader archive, long lastSeqno)
-            throws IOException {
+    public static Restoration restoreToSeqno(
+            NodeConfig config, Path backupDirectory, ArchiveReader archive, long lastSeqno) throws IOException {
         DeliveryPosition position = readBackupPosition(backupDirectory);
         checkArgument(
                 lastSeqno >= position.seqno(),
@@ -127,8 +127,10 @@ public final class OfflineRecovery {
                 loader.loadData(layers);
             }
             try (DataLayers layers = openLayers(config)) {
-                var cache = new CatalogCache(assignNewClusterId(layers).getTransactionManager(), Credential.NO_PASSWORD);
-                foreignAccountCount = vault.countForeignAccounts(cache.getLocalCatalog().getAccounts().getAll());
+                var cache =
+                        new CatalogCache(assignNewClusterId(layers).getTransactionManager(), Credential.NO_PASSWORD);
+                foreignAccountCount = vault.countForeignAccounts(
+                        cache.getLocalCatalog().getAccounts().getAll());
             }
             new DivergenceMarker(config.dataDirectory()).delete();
         } catch (IOException | RuntimeException failure) {

@@ -38,7 +38,8 @@ public final class CredentialVault {
         SealedSecret sealed = credential.sealed();
         return sealed == null
                 ? credential.hasPassword() && !credential.configured()
-                : findRecoveredSecret(sealed).isPresent() && sealed.decryptSecret(cipher).isEmpty();
+                : findRecoveredSecret(sealed).isPresent()
+                        && sealed.decryptSecret(cipher).isEmpty();
     }
 
     /** Returns the form of {@code credential} to store. */

@@ -22,11 +22,15 @@ public record SealedSecret(List<byte[]> ciphertexts, byte[] salt, byte[] hash) {
     }
 
     SealedSecret addCiphertext(byte[] ciphertext) {
-        return new SealedSecret(Stream.concat(Stream.of(ciphertext), ciphertexts.stream()).toList(), salt, hash);
+        return new SealedSecret(
+                Stream.concat(Stream.of(ciphertext), ciphertexts.stream()).toList(), salt, hash);
     }
 
     Optional<byte[]> decryptSecret(SecretCipher cipher) {
-        return ciphertexts.stream().map(cipher::decrypt).flatMap(Optional::stream).findFirst();
+        return ciphertexts.stream()
+                .map(cipher::decrypt)
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     boolean matchesSecret(byte[] secret) {

@@ -1,7 +1,9 @@
 package io.blipdb.sql.ddl;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
@@ -115,6 +117,13 @@ public final class CatalogService implements AutoCloseable {
             editor.resetRootAccount(root);
             return root;
         });
+        TransactionManager manager = transactions.manager();
+        checkState(
+                AccountPropagation.tryAwaitMembers(manager, interval -> {
+                    Uninterruptibles.sleepUninterruptibly(interval);
+                    return manager.isPrimary() && !isClosed;
+                }),
+                "the password is reset, but this node left the primary component before every node had applied that; repeat the command");
     }
 
     private <T> ExecutableStatement createPlan(

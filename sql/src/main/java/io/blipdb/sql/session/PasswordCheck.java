@@ -32,8 +32,10 @@ record PasswordCheck(
             return checkCredential(account == null ? null : account.credential());
         }
         List<Credential> credentials = List.of(account.credential(), account.retainedCredential());
-        // Only caching_sha2_password has a full login, which checks both passwords. Most clients switch their plugin once.
-        boolean needsFullLogin = credentials.stream().anyMatch(stored -> vault.openCredential(stored).isEmpty());
+        // Only caching_sha2_password has a full login, which checks both passwords. Most clients switch their plugin
+        // once.
+        boolean needsFullLogin = credentials.stream()
+                .anyMatch(stored -> vault.openCredential(stored).isEmpty());
         Login.Result nextStep = null;
         for (Credential credential : credentials) {
             try {

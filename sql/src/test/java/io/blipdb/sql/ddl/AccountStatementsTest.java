@@ -175,11 +175,13 @@ class AccountStatementsTest {
         assertThat(first.encrypted().ciphertexts()).isEmpty();
         Credential second = getRootCredential(cache);
         assertThat(second.encrypted().salt()).isNotEqualTo(first.encrypted().salt());
-        assertThat(second.sealed().ciphertexts()).doesNotContainAnyElementsOf(first.sealed().ciphertexts());
+        assertThat(second.sealed().ciphertexts())
+                .doesNotContainAnyElementsOf(first.sealed().ciphertexts());
         assertThat(second.sealed().hash()).isNotEqualTo(first.sealed().hash());
         assertThat(first.createSuccessor("root", "same").encrypted().ciphertexts())
                 .as("the ciphertexts before their sealing")
-                .doesNotContainAnyElementsOf(first.createSuccessor("root", "same").encrypted().ciphertexts());
+                .doesNotContainAnyElementsOf(
+                        first.createSuccessor("root", "same").encrypted().ciphertexts());
     }
 
     @Test

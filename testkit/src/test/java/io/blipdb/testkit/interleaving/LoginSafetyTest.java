@@ -3,6 +3,7 @@ package io.blipdb.testkit.interleaving;
 import static io.blipdb.sql.account.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.CredentialVault;
@@ -10,6 +11,7 @@ import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.account.EncryptedDigests;
 import io.blipdb.sql.account.SecretCipher;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.type.Collation;
@@ -77,6 +79,54 @@ class LoginSafetyTest {
                         == 0;
         rejoin.run();
         assertThat(isAccepted).as("the old password is accepted").isFalse();
+    }
+
+    /** A paused member does not know of its removal, and trusts its accounts for up to the eviction timeout. */
+    @Test
+    void removedMemberIsAwaitedForTheEvictionTimeout() {
+        TransactionManager manager = cluster.getTransactionManager(1);
+        Runnable resume = cluster.pauseNode(0);
+        CompletableFuture<Response> response = cluster.submitUntilCatalogChanges(administrator, 1, "CREATE USER clerk");
+
+        cluster.removeMember(0);
+
+        assertThat(manager.isAppliedByView(manager.getLocalCatalogVersion())).isFalse();
+        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
+        resume.run();
+    }
+
+    @Test
+    void resetOfTheRootPasswordWaitsForEveryMember() {
+        TransactionManager manager = cluster.getTransactionManager(1);
+        CatalogService catalog = cluster.getCatalogService(1);
+        long catalogVersion = manager.getLocalCatalogVersion();
+        Runnable resume = cluster.stallApply(0);
+        var reset = CompletableFuture.runAsync(() -> catalog.resetRootAccount("new"), Thread::startVirtualThread);
+        cluster.waitInRealTime(() -> manager.getLocalCatalogVersion() > catalogVersion);
+        cluster.runInRealTime(reset::isDone, Duration.ofMillis(100));
+        boolean hasReturned = reset.isDone();
+        resume.run();
+
+        assertThat(hasReturned)
+                .as("the reset has returned before node 0 has applied it")
+                .isFalse();
+        cluster.awaitResult(reset);
+    }
+
+    /** The virtual time of the wait suffices for a few messages, but not for a heartbeat and its publication. */
+    @Test
+    void membersConfirmACommitWithoutAHeartbeat() {
+        TransactionManager manager = cluster.getTransactionManager(1);
+        for (int index = 0; index < 5; index++) {
+            var response = cluster.submitUntilCatalogChanges(administrator, 1, "CREATE DATABASE shop" + index);
+            long seqno = manager.getLocalCatalogVersion();
+
+            manager.requestApplyConfirmations(seqno);
+            cluster.runUntil(() -> manager.isAppliedByView(seqno), Duration.ofMillis(2));
+
+            assertThat(manager.isAppliedByView(seqno)).isTrue();
+            assertThat(cluster.awaitResult(response).errorNumber()).isZero();
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.Client;
 import io.blipdb.sql.session.Login;
@@ -100,6 +101,10 @@ final class SqlCluster implements AutoCloseable {
 
     TransactionManager getTransactionManager(int nodeId) {
         return cluster.getNode(nodeId).getProcess().getTransactionManager();
+    }
+
+    CatalogService getCatalogService(int nodeId) {
+        return engines.get(nodeId).getCatalogService();
     }
 
     /** Executes a statement that must succeed. */
@@ -209,6 +214,20 @@ final class SqlCluster implements AutoCloseable {
                 cluster.getNode((nodeId + 1) % MEMBER_COUNT).getProcess().getTransactionManager();
         Progress.awaitCondition(scheduler, "the paused node is evicted", () -> !peer.isMemberInView(nodeId), cluster);
         return resume;
+    }
+
+    /** Removes a node from the configuration, and returns once the next node has applied the view without it. */
+    void removeMember(int nodeId) {
+        var peer = cluster.getNode((nodeId + 1) % MEMBER_COUNT).getProcess();
+        awaitResult(peer.getGroup()
+                .reconfigure(cluster.findConfiguredMembers().stream()
+                        .filter(member -> member.id() != nodeId)
+                        .toList()));
+        Progress.awaitCondition(
+                scheduler,
+                "the node has left the view",
+                () -> !peer.getTransactionManager().isMemberInView(nodeId),
+                cluster);
     }
 
     /** Cuts a node off until it has left the primary component. The returned action lets it rejoin. */
