@@ -71,9 +71,9 @@ public final class ExpressionBinder {
         return node instanceof ExpressionNode.RowConstructor row ? bindAll(row.values()) : List.of(bind(node));
     }
 
-    /** Binds {@code call} with its arguments in this binder's scope. */
+    /** Binds {@code call} with its arguments in this binder's scope. {@link AggregateFunctions#create} has the other parameters. */
     public Aggregate bindAggregate(
-            ExpressionNode.AggregateCall call, Function<List<Expression>, Aggregate> distinctCountFactory) {
+            ExpressionNode.AggregateCall call, boolean isStored, Function<List<Expression>, Aggregate> distinctCountFactory) {
         deriveParameterTypes(call);
         List<Expression> arguments = castJsonText(call.name(), call.arguments(), bindAll(call.arguments()));
         List<SortKey> sortKeys = call.orderBy().stream()
@@ -84,6 +84,7 @@ public final class ExpressionBinder {
                 call.distinct(),
                 sortKeys,
                 Objects.requireNonNullElse(call.separator(), ","),
+                isStored,
                 distinctCountFactory);
     }
 

@@ -21,7 +21,7 @@ final class Variables {
     static Expression bindUserVariable(String name, BindingContext bindingContext) {
         SqlType currentType = bindingContext.getUserVariableType(name);
         if (currentType.kind() == TypeKind.NULL) {
-            return new UserVariableValue(name, SqlType.LONGBLOB, true);
+            return new UserVariableValue(name, SqlType.LONGTEXT.withCollation(bindingContext.getConnectionCollation()), true);
         }
         SqlType type = widenType(currentType);
         // As in MySQL, a DECIMAL variable shows its own digits, but results that are computed from it have the maximum.

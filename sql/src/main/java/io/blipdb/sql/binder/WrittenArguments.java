@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.expression.UserVariableValue;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Coercions;
@@ -22,13 +23,19 @@ final class WrittenArguments {
                 isDateAmountRefused(call, arguments)
                         ? List.of(arguments.getFirst(), refuseDate(arguments.getLast()))
                         : arguments;
-            case "charset/1", "collation/1" ->
-                call.arguments().getFirst() instanceof ExpressionNode.ColumnReference
-                                && arguments.getFirst().type().kind() == TypeKind.JSON
+            case "charset/1", "collation/1", "coercibility/1" ->
+                isReportedAsBinary(call, arguments.getFirst())
                         ? List.of(Coercions.coerceTo(arguments.getFirst(), SqlType.LONGBLOB))
                         : arguments;
             default -> arguments;
         };
+    }
+
+    private static boolean isReportedAsBinary(ExpressionNode.FunctionCall call, Expression argument) {
+        return argument instanceof UserVariableValue variable
+                ? variable.isUnset()
+                : call.arguments().getFirst() instanceof ExpressionNode.ColumnReference
+                        && argument.type().kind() == TypeKind.JSON;
     }
 
     /** MySQL drops the date of some expressions and gives NULL for others. Beside a time, a DATE column is a number of days. */

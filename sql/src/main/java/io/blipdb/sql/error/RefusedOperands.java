@@ -12,11 +12,11 @@ public enum RefusedOperands {
             "selecting a conditional whose parameter is JSON text that is not normalized",
             "CAST(? AS JSON) or CAST(? AS CHAR)"),
     CONVERTED_TEMPORAL_PARAMETER(
-            "a conditional with a date or time parameter as a number, or with a time parameter as a date",
+            "a date or time conditional as a number if its parameter has other fields, or a time conditional as a date",
             "CAST(? AS DATETIME), CAST(? AS DATE) or CAST(? AS TIME)"),
     COALESCED_PARAMETER_AS_TEXT(
-            "COALESCE or IFNULL of a parameter and a BIT or a number with a fixed scale as text",
-            "CAST(? AS DECIMAL(M, D)) or CAST(? AS UNSIGNED)"),
+            "COALESCE or IFNULL of a parameter and a BIT or DOUBLE(M, D) as text",
+            "CAST(? AS UNSIGNED) or CAST(? AS DOUBLE)"),
     MALFORMED_PARAMETER_AS_TEXT("text that is computed from a parameter with invalid bytes", "CAST(? AS BINARY)"),
     TIME_ADDED_TO_DATE_PARAMETER(
             "ADDTIME or SUBTIME of a parameter with a date", "CAST(? AS DATETIME) or CAST(? AS TIME)"),
@@ -28,16 +28,16 @@ public enum RefusedOperands {
             "a grouped MIN or MAX of a BIT or ZEROFILL value in a TEXT or BLOB",
             "CAST(MAX(value) AS UNSIGNED) or MAX(CAST(value AS CHAR))"),
     FLOAT_IN_TEXT_UNION(
-            "a FLOAT or DOUBLE(M, D) whose digits exceed the text column of its UNION", "CAST(value AS CHAR)"),
+            "a computed FLOAT or DOUBLE(M, D) whose digits exceed the text column of its UNION", "CAST(value AS CHAR)"),
     QUOTIENT_IN_TEXT_UNION(
-            "a quotient in a UNION with text that is constant, grouped under DISTINCT, or used by HAVING or ORDER BY",
+            "a quotient in a UNION with text that is grouped under DISTINCT, or constant and too long for that text",
             "CAST(value AS CHAR)"),
     MEMBERSHIP_IN_MIXED_UNION(
             "IN over a UNION of text and another type that depends on the order of rows",
             "CAST(value AS CHAR) in each operand"),
     UNSET_VARIABLE_AS_TEXT(
-            "reading a new user variable before the statement's assignment of a string to it",
-            "SET @name = '' or SET @name = NULL first"),
+            "reading a new user variable as text before the statement's assignment of invalid bytes to it",
+            "SET @name = NULL first"),
     ARGUMENT_BEYOND_32_BITS(
             "a base of CONV or a digit count of FORMAT beyond 32 bits", "a value from -2147483648 to 2147483647"),
     CALENDAR_OF_YEAR_ZERO("calendar arithmetic in the year 0", "a date from 0001-01-01"),

@@ -65,7 +65,7 @@ public final class CachedValue implements Evaluator {
     private static Expression replaceEvaluator(Expression model, Evaluator evaluator) {
         return Derivation.of(model.type())
                 .withInheritedNullability()
-                .withPlaceholderResult(model.type().isTemporal() && model.hasPlaceholderResult())
+                .withPlaceholderResults(model.type().isTemporal() ? model.placeholderResults() : List.of())
                 .build(List.of(model), evaluator);
     }
 }

@@ -16,7 +16,7 @@ public final class CaseSelection implements Expression {
     private final List<Expression> results;
     private final Expression[] convertedResults;
     private final boolean nullable;
-    private final boolean hasPlaceholderResult;
+    private final List<ParameterValue> placeholderResults;
     private final List<Expression> checkedLiterals;
     private final Variability variability;
     private final Coercibility coercibility;
@@ -28,7 +28,7 @@ public final class CaseSelection implements Expression {
         convertedResults = results.stream()
                 .map(result -> Coercions.coerceResult(result, type))
                 .toArray(Expression[]::new);
-        hasPlaceholderResult = ParameterValue.isAmongResults(results);
+        placeholderResults = PlaceholderResults.findPlaceholders(results);
         checkedLiterals = Collations.checkLiterals(results, type);
         nullable = Arrays.stream(convertedResults).anyMatch(Expression::nullable);
         variability = Variability.CONSTANT.combineWith(conditions).combineWith(results);
@@ -59,8 +59,8 @@ public final class CaseSelection implements Expression {
     }
 
     @Override
-    public boolean hasPlaceholderResult() {
-        return hasPlaceholderResult;
+    public List<ParameterValue> placeholderResults() {
+        return placeholderResults;
     }
 
     @Override

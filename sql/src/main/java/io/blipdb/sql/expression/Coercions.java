@@ -2,7 +2,6 @@ package io.blipdb.sql.expression;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.type.CharacterSet;
@@ -21,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Inserts implicit conversions into expressions. */
 public final class Coercions {
 
+    private static final int EXACT_DOUBLE_DIGITS = 15;
+
     private Coercions() {}
 
     /** Returns {@code operand} converted to {@code target}, without enforcing the target's length or range. */
@@ -34,13 +35,18 @@ public final class Coercions {
             // on.
             return new UserVariableValue(variable.name(), target);
         }
+        if (operand instanceof UserVariableValue variable
+                && variable.isUnset()
+                && target.family() == TypeFamily.BINARY) {
+            return new UserVariableValue(variable.name(), target);
+        }
         if (operand instanceof CaseSelection selection
                 && ((source.isNumeric() && target.isString()) || (source.isString() && target.isNumeric()))) {
             // MySQL converts the selected branch directly, so a number keeps its scale and all its digits.
             return selection.convertResults(target);
         }
-        if (operand.hasPlaceholderResult()) {
-            checkPlaceholderConversion(source, target);
+        if (PlaceholderResults.needsCheck(operand, target)) {
+            return coerceTo(PlaceholderResults.addCheck(operand, target), target);
         }
         if (target.isString() && !operand.getTextType().equals(source)) {
             return coerceTo(coerceTo(operand, operand.getTextType()), target);
@@ -60,17 +66,6 @@ public final class Coercions {
         return source.isString() && source.family() != target.family()
                 ? CachedValue.cacheIfFixed(converted)
                 : converted;
-    }
-
-    /** In MySQL these conversions of a conditional start from the client's value, or from a wider type than {@code source}. */
-    private static void checkPlaceholderConversion(SqlType source, SqlType target) {
-        if (source.isTemporal() && (target.isNumeric() || (target.hasDate() && !source.hasDate()))) {
-            throw RefusedOperands.CONVERTED_TEMPORAL_PARAMETER.createError();
-        }
-        if (target.isString()
-                && (source.kind() == TypeKind.DECIMAL || source.kind() == TypeKind.BIT || source.isScaledFloat())) {
-            throw RefusedOperands.COALESCED_PARAMETER_AS_TEXT.createError();
-        }
     }
 
     private static boolean requiresValidText(SqlType target) {
@@ -127,6 +122,20 @@ public final class Coercions {
         return Derivation.of(type)
                 .withInheritedNullability()
                 .apply(Operand.asDecimal(expression), (value, _) -> value.setScale(type.scale(), RoundingMode.HALF_UP));
+    }
+
+    /**
+     * Returns whether text is compared exactly with the numbers among {@code operands}. A double tells all values of a short
+     * DECIMAL apart, and lets 19.99 equal the text 19.989999999999998 that a client prints for it.
+     */
+    public static boolean needsExactText(List<Expression> operands) {
+        List<SqlType> types = operands.stream()
+                .filter(operand -> operand.type().isNumeric() || operand.type().isBinaryLiteral())
+                .map(operand -> getNumericType(operand.type()))
+                .toList();
+        return types.stream().noneMatch(type -> type.kind() == TypeKind.DOUBLE)
+                && (types.stream().allMatch(type -> type.scale() == 0)
+                        || types.stream().anyMatch(type -> type.length() > EXACT_DOUBLE_DIGITS));
     }
 
     /** Returns the type to which a comparison converts both operands. */

@@ -83,11 +83,15 @@ final class ComparisonTypes {
     }
 
     /**
-     * Text keeps all its digits against an exact number, since adjacent 64-bit ids are equal as doubles. MySQL does so
-     * only for a constant or an index lookup, and MariaDB always.
+     * Text keeps all its digits against an id, since adjacent 64-bit ids are equal as doubles. MySQL does so only for a
+     * constant or an index lookup. Against a DECIMAL with a fraction, it does so for a constant beside a value of the row.
      */
     private static boolean comparesExactly(Expression exact, Expression other) {
-        return other.type().isString() || isColumnAndConstant(exact, other);
+        return isColumnAndConstant(exact, other)
+                || (other.type().isString()
+                        && (Coercions.needsExactText(List.of(exact))
+                                || (!exact.variability().isFixedInStatement()
+                                        && other.variability().isFixedInStatement())));
     }
 
     private static boolean exceedsSignedRange(SqlType integerType) {

@@ -35,7 +35,7 @@ public final class Derivation {
             boolean nullable,
             Variability variability,
             Coercibility coercibility,
-            boolean hasPlaceholderResult,
+            List<ParameterValue> placeholderResults,
             boolean hasDoubleText,
             Evaluator evaluator)
             implements Expression {
@@ -55,7 +55,7 @@ public final class Derivation {
     private boolean inheritsNullability;
     private Variability variability = Variability.CONSTANT;
     private @Nullable Coercibility coercibility;
-    private boolean hasPlaceholderResult;
+    private List<ParameterValue> placeholderResults = List.of();
     private boolean hasDoubleText;
 
     private Derivation(SqlType type) {
@@ -95,9 +95,9 @@ public final class Derivation {
                 : this;
     }
 
-    /** See {@link Expression#hasPlaceholderResult}. */
-    public Derivation withPlaceholderResult(boolean isPresent) {
-        hasPlaceholderResult = isPresent;
+    /** See {@link Expression#placeholderResults}. */
+    public Derivation withPlaceholderResults(List<ParameterValue> placeholders) {
+        placeholderResults = placeholders;
         return this;
     }
 
@@ -116,7 +116,7 @@ public final class Derivation {
                 inheritsNullability ? operands.stream().anyMatch(Expression::nullable) : nullable,
                 variability.combineWith(operands),
                 Objects.requireNonNullElse(coercibility, strongest).adjustTo(type),
-                hasPlaceholderResult,
+                placeholderResults,
                 hasDoubleText,
                 type.family() == TypeFamily.BINARY ? encodeByteViews(evaluator) : evaluator);
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import java.util.List;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.convert.Conversions;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,9 @@ public interface Expression {
         return Coercibility.IMPLICIT.adjustTo(type());
     }
 
-    /** Returns whether this is a conditional that can return a placeholder. */
-    default boolean hasPlaceholderResult() {
-        return false;
+    /** Returns the placeholders that this expression can return if it is a conditional. */
+    default List<ParameterValue> placeholderResults() {
+        return List.of();
     }
 
     /** Returns the type whose format a string function gives the value. It has the family of {@link #type()}. */

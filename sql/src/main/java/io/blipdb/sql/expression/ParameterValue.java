@@ -5,7 +5,6 @@ import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.convert.TextFormat;
 import java.time.LocalDateTime;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +21,6 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
 
     public static boolean isPlaceholder(Expression operand) {
         return operand instanceof ParameterValue parameter && parameter.isPlaceholder;
-    }
-
-    /** Returns whether a conditional with these {@code results} can return a placeholder. */
-    public static boolean isAmongResults(List<Expression> results) {
-        return results.stream().anyMatch(result -> isPlaceholder(result) || result.hasPlaceholderResult());
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression;
 
+import java.util.Arrays;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The current value of a user variable, converted to {@code type}.
  *
- * @param isUnset whether the variable had no type when it was bound, so that no text has its collation
+ * @param isUnset whether the variable had no type when it was bound. As in MySQL, it is then text like a placeholder
  */
 public record UserVariableValue(String name, SqlType type, boolean isUnset) implements Expression {
     public UserVariableValue(String name, SqlType type) {
@@ -26,13 +28,18 @@ public record UserVariableValue(String name, SqlType type, boolean isUnset) impl
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         TypedValue current = context.getSession().getUserVariable(name);
-        if (isUnset && current.value() != null && current.type().isString()) {
+        if (isUnset && current.value() instanceof byte[] bytes && !isValidText(bytes)) {
             throw RefusedOperands.UNSET_VARIABLE_AS_TEXT.createError();
         }
         context.reserveValueMemory(this, Values.estimateSizeBytes(current.value()));
         return current.value() instanceof BigDecimal && type.isUnpadded()
                 ? current.value()
                 : Conversions.convert(current.value(), current.type(), type, context);
+    }
+
+    private boolean isValidText(byte[] bytes) {
+        CharacterSet characterSet = type.collation().getCharacterSet();
+        return Arrays.equals(bytes, characterSet.encode(characterSet.decode(bytes)));
     }
 
     @Override
@@ -42,7 +49,7 @@ public record UserVariableValue(String name, SqlType type, boolean isUnset) impl
 
     @Override
     public Coercibility coercibility() {
-        return Coercibility.IMPLICIT.adjustTo(type);
+        return (isUnset ? Coercibility.LITERAL : Coercibility.IMPLICIT).adjustTo(type);
     }
 
     /** Returns {@code value} as a variable holds it: a number, or a string without any other meaning. */

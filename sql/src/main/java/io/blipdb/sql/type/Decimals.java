@@ -28,6 +28,11 @@ public final class Decimals {
         return value.signum() == 0 ? BigDecimal.ZERO : value;
     }
 
+    /** Returns {@code value}, with at least {@code scale} fractional digits if it is zero. */
+    public static BigDecimal padZero(BigDecimal value, int scale) {
+        return value.signum() == 0 && value.scale() < scale ? value.setScale(scale) : value;
+    }
+
     /** Truncates the quotient after whole words. The extra digits are observable: {@code 1/3*3} is 1.0000. */
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
         if (dividend.signum() == 0) {

@@ -141,6 +141,15 @@ class OperandComparisonTest {
         }
     }
 
+    /** If PREPARE fails, Connector/J sends the date as a string literal, whose number is only its year. */
+    @Test
+    void typedDateOfAConditionalIsReadAsItsNumber() throws Exception {
+        ClientProgram query = createQuery("SELECT COALESCE(?, sold_on) + 0 FROM sale", LocalDate.of(2026, 2, 1));
+        assertThat(servers.runOnNode(SERVER_SIDE_STATEMENTS, query))
+                .isEqualTo(servers.runOnMySql(SERVER_SIDE_STATEMENTS, query))
+                .isEqualTo("20260201");
+    }
+
     @Test
     void negativeParameterBesideAnUnsignedColumnIsReturned() throws Exception {
         assertThat(servers.runOnNode(SERVER_SIDE_STATEMENTS, createQuery("SELECT COALESCE(?, number) FROM sale", -3L)))

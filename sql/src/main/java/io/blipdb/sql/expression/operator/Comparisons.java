@@ -100,11 +100,11 @@ public final class Comparisons {
                                 ComparisonOperator.LESS_OR_EQUAL, ComparisonOperands.keepOwnType(value, high), high))));
     }
 
-    /** One numeric limit makes both comparisons of a string numeric. They are exact unless a limit is a DOUBLE. */
+    /** One numeric limit makes both comparisons of a string numeric.  */
     private static Expression toBetweenOperand(Expression operand, List<Expression> limits) {
         if (operand.type().isString()
                 && limits.stream().anyMatch(limit -> limit.type().isNumeric())) {
-            boolean isExact = limits.stream().noneMatch(limit -> limit.type().family() == TypeFamily.DOUBLE);
+            boolean isExact = Coercions.needsExactText(limits);
             return Coercions.coerceTo(operand, isExact ? SqlType.WIDEST_DECIMAL : SqlType.DOUBLE);
         }
         return comparesPlaceholderAsNumber(operand, limits)
@@ -116,7 +116,7 @@ public final class Comparisons {
     static boolean comparesPlaceholderAsNumber(Expression operand, List<Expression> values) {
         return operand instanceof CaseSelection selection
                 && selection.type().isTemporal()
-                && selection.hasPlaceholderResult()
+                && !selection.placeholderResults().isEmpty()
                 && values.stream()
                         .allMatch(value ->
                                 Coercions.getComparisonType(operand, value).isNumeric());

@@ -5,7 +5,7 @@ import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Collations;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.ParameterValue;
+import io.blipdb.sql.expression.PlaceholderResults;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class Conditionals {
         return Derivation.of(type)
                 .withTextOf(operands)
                 .withDoubleText()
-                .withPlaceholderResult(ParameterValue.isAmongResults(operands))
+                .withPlaceholderResults(PlaceholderResults.findPlaceholders(operands))
                 .withNullable(alternatives.stream().allMatch(Expression::nullable))
                 .build(operands, (row, context) -> {
                     Collations.evaluateChecks(checkedLiterals, row, context);

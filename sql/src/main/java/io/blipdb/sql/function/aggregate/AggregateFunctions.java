@@ -30,6 +30,7 @@ public final class AggregateFunctions {
     /**
      * Binds an aggregate; {@code sortKeys} and {@code separator} apply to GROUP_CONCAT only.
      *
+     * @param isStored whether MySQL holds the result in a temporary table, which gives a zero the scale of its type
      * @param distinctCountFactory creates COUNT(DISTINCT), which needs the executor's spill files
      */
     public static Aggregate create(
@@ -37,6 +38,7 @@ public final class AggregateFunctions {
             boolean distinct,
             List<SortKey> sortKeys,
             String separator,
+            boolean isStored,
             Function<List<Expression>, Aggregate> distinctCountFactory) {
         Call call = distinct && (written.name().equals("sum") || written.name().equals("avg"))
                 ? convertToTerm(written)
@@ -46,10 +48,10 @@ public final class AggregateFunctions {
         }
         Aggregate aggregate = switch (call.name()) {
             case "count" -> new Aggregate(SqlType.BIGINT, false, () -> new CountAccumulator(call.arguments()));
-            case "sum" -> createSum(call, false);
-            case "avg" -> createSum(call, true);
-            case "min" -> createExtreme(call.get(0), -1);
-            case "max" -> createExtreme(call.get(0), 1);
+            case "sum" -> createSum(call, false, isStored);
+            case "avg" -> createSum(call, true, isStored);
+            case "min" -> createExtreme(call.get(0), -1, isStored);
+            case "max" -> createExtreme(call.get(0), 1, isStored);
             case "bit_and" -> createBitwise(call, -1, (left, right) -> left & right);
             case "bit_or" -> createBitwise(call, 0, (left, right) -> left | right);
             case "bit_xor" -> createBitwise(call, 0, (left, right) -> left ^ right);
@@ -104,7 +106,7 @@ public final class AggregateFunctions {
                 .toList();
     }
 
-    private static Aggregate createSum(Call call, boolean isAverage) {
+    private static Aggregate createSum(Call call, boolean isAverage, boolean isStored) {
         SqlType source = Coercions.getNumericType(call.getType(0));
         int scale = source.scale() + (isAverage ? Decimals.DIVISION_SCALE_INCREMENT : 0);
         if (source.kind() == TypeKind.DOUBLE) {
@@ -121,17 +123,17 @@ public final class AggregateFunctions {
         SqlType type = SqlType.ofDecimalDigits(
                 CommonTypes.countIntegerDigits(source) + (isAverage ? 0 : SUM_EXTRA_DIGITS), scale);
         Operand<BigDecimal> operand = call.asDecimal(0);
-        return new Aggregate(type, true, () -> new DecimalSumAccumulator(operand, isAverage));
+        return new Aggregate(type, true, () -> new DecimalSumAccumulator(operand, isAverage, isStored ? scale : 0));
     }
 
-    private static Aggregate createExtreme(Expression operand, int direction) {
+    private static Aggregate createExtreme(Expression operand, int direction, boolean isStored) {
         // Unification turns ENUM and SET into VARCHAR: MIN and MAX compare their text, unlike ORDER BY.
         SqlType type = CommonTypes.unify(operand.type(), SqlType.NULL);
         return new Reduction<Object>(
                         Operand.asValue(operand),
                         (best, next) -> Integer.signum(Values.compare(type, next, best)) == direction ? next : best,
                         null,
-                        (best, _) -> best)
+                        (best, _) -> isStored && best instanceof BigDecimal number ? Decimals.padZero(number, type.scale()) : best)
                 .toAggregate(type);
     }
 

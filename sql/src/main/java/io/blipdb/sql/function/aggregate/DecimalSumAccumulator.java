@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class DecimalSumAccumulator implements InvertibleAccumulator {
     private final Operand<BigDecimal> operand;
     private final boolean isAverage;
+    private final int zeroScale;
     private BigDecimal sum = BigDecimal.ZERO;
     private long valueCount;
 
-    DecimalSumAccumulator(Operand<BigDecimal> operand, boolean isAverage) {
+    DecimalSumAccumulator(Operand<BigDecimal> operand, boolean isAverage, int zeroScale) {
+        this.zeroScale = zeroScale;
         this.operand = operand;
         this.isAverage = isAverage;
     }
@@ -42,6 +44,6 @@ final class DecimalSumAccumulator implements InvertibleAccumulator {
         if (valueCount == 0) {
             return null;
         }
-        return isAverage ? Decimals.divide(sum, BigDecimal.valueOf(valueCount)) : sum;
+        return isAverage ? Decimals.divide(sum, BigDecimal.valueOf(valueCount)) : Decimals.padZero(sum, zeroScale);
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.string;
 
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
@@ -77,10 +79,16 @@ public final class RegularExpressionFunctions {
 
     private static Operand<PatternSearch> asSearch(Call call, int positionIndex, int optionsIndex) {
         Collation collation = call.resolveCollation(0, 1);
-        Operand<Pattern> pattern = Operand.ofAll(List.of(call.asString(1, collation), call.asText(optionsIndex)))
+        Operand<Pattern> pattern = Operand.ofAll(List.of(asSearchText(call.get(1), collation), call.asText(optionsIndex)))
                 .mapCached((texts, _) -> PatternSearch.compilePattern(
                         texts.getFirst(), (collation.isCaseInsensitive() ? "i" : "c") + texts.getLast(), call.name()));
-        return pattern.combineWith(call.asString(0, collation), PatternSearch::new)
+        return pattern.combineWith(asSearchText(call.get(0), collation), PatternSearch::new)
                 .combineWith(call.asLong(positionIndex), PatternSearch::startAt);
+    }
+
+    /** MySQL searches in Unicode, so a placeholder can have characters that the character set of {@code collation} lacks. */
+    private static Operand<String> asSearchText(Expression argument, Collation collation) {
+        boolean keepsCharacters = ParameterValue.isPlaceholder(argument) && argument.type().family() == TypeFamily.STRING && collation != Collation.BINARY;
+        return Operand.asString(argument, keepsCharacters ? Collation.DEFAULT : collation);
     }
 }

@@ -165,10 +165,16 @@ public final class StringInspection {
                 .toList();
         boolean isNumeric =
                 call.arguments().stream().anyMatch(argument -> argument.type().isNumeric());
+        boolean isExact = Coercions.needsExactText(call.arguments());
         SqlType textType = SqlType.LONGTEXT.withCollation(call.resolveCollation(0));
         List<Expression> operands = call.arguments().stream()
-                .map(argument ->
-                        Coercions.coerceTo(argument, isNumeric ? Coercions.getNumericType(argument.type()) : textType))
+                .map(argument -> Coercions.coerceTo(
+                        argument,
+                        !isNumeric
+                                ? textType
+                                : isExact && argument.type().isString()
+                                        ? SqlType.WIDEST_DECIMAL
+                                        : Coercions.getNumericType(argument.type())))
                 .toList();
         return CachedValue.shareOperand(
                 operands.getFirst(),

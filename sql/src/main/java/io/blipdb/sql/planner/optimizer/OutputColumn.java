@@ -61,13 +61,9 @@ public final class OutputColumn {
         return expression;
     }
 
-    /** Lets a DECIMAL item keep the digits beyond its scale. If the block itself uses its value, or it is constant, they are refused. */
+    /** Lets a DECIMAL item keep the digits beyond its scale. */
     void disableRounding() {
-        if (stage == Stage.LAST && !unroundedExpression.variability().isFixedInStatement()) {
-            expression = unroundedExpression;
-        } else {
-            refuseRounding();
-        }
+        expression = unroundedExpression;
     }
 
     /** Makes a DECIMAL value with digits beyond its scale error 1235. */
@@ -135,6 +131,10 @@ public final class OutputColumn {
 
     public boolean isConstant() {
         return unroundedExpression instanceof Constant;
+    }
+
+    boolean isFixedInStatement() {
+        return unroundedExpression.variability().isFixedInStatement();
     }
 
     public boolean isComputed() {

@@ -63,7 +63,7 @@ record UnionConversions(PlanningState state, Relation operand, int position) {
     }
 
     /** Gives {@code number} all its computed digits that fit {@code target}, without a display format. */
-    private static Expression formatForVarchar(Expression number, SqlType target) {
+    private Expression formatForVarchar(Expression number, SqlType target) {
         SqlType type = number.type();
         if (type.kind() == TypeKind.DECIMAL) {
             return formatDecimal(number, Ints.saturatedCast(target.length()));
@@ -72,18 +72,32 @@ record UnionConversions(PlanningState state, Relation operand, int position) {
             return Coercions.coerceTo(
                     number, type.kind() == TypeKind.YEAR ? SqlType.COMPUTED_YEAR : type.withoutDisplayFormat());
         }
+        // Only for a column is the length of the text that of MySQL.
+        boolean isColumn = operand.getColumns().get(position).description().isColumnCopy();
         return Derivation.of(SqlType.LONGTEXT).apply(Operand.asDouble(number), (value, _) -> {
             String text = DoubleFormat.formatDouble(value);
-            if (text.length() > target.length()) {
+            if (text.length() <= target.length()) {
+                return text;
+            }
+            if (!isColumn) {
                 throw RefusedOperands.FLOAT_IN_TEXT_UNION.createError();
             }
-            return text;
+            return DoubleFormat.formatRounded(value, (int) target.length());
         });
     }
 
-    private static Expression formatDecimal(Expression number, int maxLength) {
+    private Expression formatDecimal(Expression number, int maxLength) {
+        // The length of a constant quotient can exceed that in MySQL.
+        boolean isConstant =
+                operand instanceof QueryBlock block && block.outputs().get(position).isFixedInStatement();
         return Derivation.of(SqlType.LONGTEXT)
-                .apply(Operand.asDecimal(number), (value, _) -> Ascii.truncate(value.toPlainString(), maxLength, ""));
+                .apply(Operand.asDecimal(number), (value, _) -> {
+                    String text = value.toPlainString();
+                    if (isConstant && text.length() > maxLength) {
+                        throw RefusedOperands.QUOTIENT_IN_TEXT_UNION.createError();
+                    }
+                    return Ascii.truncate(text, maxLength, "");
+                });
     }
 
     private boolean hasGroupKeys() {

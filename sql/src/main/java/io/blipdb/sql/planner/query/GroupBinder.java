@@ -238,7 +238,7 @@ final class GroupBinder {
         if (index < 0) {
             isInAggregate = true;
             Aggregate aggregate =
-                    scope.createExpressionBinder().bindAggregate(call, DistinctCountAccumulator::createAggregate);
+                    scope.createExpressionBinder().bindAggregate(call, !keyNodes.isEmpty(), DistinctCountAccumulator::createAggregate);
             List<Expression> arguments =
                     call.arguments().stream().map(scope::bindExpression).toList();
             isInAggregate = false;

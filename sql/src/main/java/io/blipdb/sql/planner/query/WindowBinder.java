@@ -156,7 +156,7 @@ final class WindowBinder {
                 throw SqlException.unsupported("<window function>(DISTINCT ..)");
             }
             Aggregate aggregate = scope.createExpressionBinder()
-                    .bindAggregate(aggregateCall, DistinctCountAccumulator::createAggregate);
+                    .bindAggregate(aggregateCall, /* isStored= */ true, DistinctCountAccumulator::createAggregate);
             boolean isDeterministic = aggregateCall.arguments().stream()
                     .noneMatch(argument -> bindValue(argument).variability() == Variability.VOLATILE);
             return new TypedFunction(

@@ -140,11 +140,14 @@ final class ParameterConversions {
         return converted instanceof DeferredValue deferred ? refuseInvalidResult(deferred, text, derived) : converted;
     }
 
-    /** MySQL lets the reader of a conditional convert a result, which matters if {@code text} is no value of the derived type. */
+    /**
+     * MySQL lets the reader of a conditional convert a result, which matters if {@code text} is no value of the derived type.
+     * An empty date or time, as a form sends it, is NULL for every reader.
+     */
     private static DeferredValue refuseInvalidResult(DeferredValue value, String text, DerivedType derived) {
         SqlType type = derived.type();
         return derived.role() == DerivedType.Role.OTHER
-                        || (type.isTemporal() ? isValidTemporal(text, type) : isNumber(text))
+                        || (type.isTemporal() ? text.isEmpty() || isValidTemporal(text, type) : isNumber(text))
                 ? value
                 : value.refuseAs(RefusedOperands.CONDITIONAL_WITH_INVALID_PARAMETER);
     }
@@ -190,7 +193,10 @@ final class ParameterConversions {
                 ? TemporalConversions.formatNumericDate(new BigDecimal(number.toString()))
                 : TextFormat.formatValue(source, number, ZoneOffset.UTC);
         return refuseInvalidResult(
-                new DeferredValue(target, context -> Conversions.convert(number, source, target, context)),
+                new DeferredValue(
+                        target,
+                        context -> Conversions.convert(number, source, target, context),
+                        target.kind() == TypeKind.DATE && text.length() == 8),
                 text,
                 derived);
     }
@@ -268,7 +274,11 @@ final class ParameterConversions {
         SqlType target = type.kind() == TypeKind.TIMESTAMP || (type.kind() == TypeKind.DATE && hasTime(text))
                 ? SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE)
                 : type;
-        return new DeferredValue(target, context -> Conversions.convert(text, SqlType.LONGTEXT, target, context));
+        boolean hasOriginalFields = target.isTemporal()
+                && isValidTemporal(text, target)
+                && (!target.hasDate() || hasTime(text) != (target.kind() == TypeKind.DATE));
+        return new DeferredValue(
+                target, context -> Conversions.convert(text, SqlType.LONGTEXT, target, context), hasOriginalFields);
     }
 
     private static boolean isValidTemporal(String text, SqlType type) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.variable;
 
+import io.blipdb.sql.type.TypeKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -30,8 +31,6 @@ public final class UserVariables {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final long MAX_TOTAL_BYTES = Math.min(128L << 20, SessionMemory.PROCESS_LIMIT_BYTES / 2);
 
-    private static final TypedValue ASSIGNED_NULL = new TypedValue(SqlType.LONGBLOB, null);
-
     private final Map<String, TypedValue> values = new HashMap<>();
     private Map<String, TypedValue> valuesBeforeStatement = Collections.emptyMap();
     private final SessionMemory memory = new SessionMemory();
@@ -52,7 +51,7 @@ public final class UserVariables {
             throw new SqlException(ErrorCode.ILLEGAL_USER_VAR, name);
         }
         TypedValue previousValue = getValue(name);
-        TypedValue newValue = value.value() == null ? ASSIGNED_NULL : value;
+        TypedValue newValue = value.type().kind() == TypeKind.NULL ? createNull(previousValue.type()) : value;
         checkCapacity(estimateBytes(newValue) - estimateBytes(previousValue));
         String key = name.toLowerCase(Locale.ROOT);
         if (valuesBeforeStatement.isEmpty()) {
@@ -60,6 +59,11 @@ public final class UserVariables {
         }
         valuesBeforeStatement.putIfAbsent(key, previousValue);
         storeValue(key, exposeAllDigits(newValue));
+    }
+
+    /** As in MySQL, a bare NULL leaves a variable its {@code previousType}, and makes a new one binary. */
+    private static TypedValue createNull(SqlType previousType) {
+        return new TypedValue(previousType.kind() == TypeKind.NULL ? SqlType.LONGBLOB : previousType, null);
     }
 
     /** Returns the text of each variable that is not NULL. */
