@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import java.util.Set;
 import io.blipdb.sql.expression.UserVariableValue;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.RefusedOperands;
@@ -14,6 +15,10 @@ import java.util.List;
 
 /** The function arguments whose meaning in MySQL depends on whether they are written as a column, a literal or an expression. */
 final class WrittenArguments {
+    /** The functions of whose constant result MySQL takes the time of day as an amount. */
+    private static final Set<String> DATE_DROPPING_FUNCTIONS = Set.of(
+            "convert_tz", "current_timestamp", "date", "from_unixtime", "now", "utc_timestamp");
+
     private WrittenArguments() {}
 
     /** Returns the bound {@code arguments} of {@code call} as its function must see them. */
@@ -41,9 +46,14 @@ final class WrittenArguments {
     /** MySQL drops the date of some expressions and gives NULL for others. Beside a time, a DATE column is a number of days. */
     private static boolean isDateAmountRefused(ExpressionNode.FunctionCall call, List<Expression> arguments) {
         SqlType amountType = arguments.getLast().type();
+        boolean isFixed = arguments.getLast().variability().isFixedInStatement();
         return amountType.hasDate()
                 && switch (call.arguments().getLast()) {
                     case ExpressionNode.Literal _, ExpressionNode.Parameter _ -> false;
+                    // A value of the row can become a column of a temporary table.
+                    case ExpressionNode.Cast _ -> !isFixed;
+                    case ExpressionNode.FunctionCall amount ->
+                        !isFixed || !DATE_DROPPING_FUNCTIONS.contains(Ascii.toLowerCase(amount.name()));
                     case ExpressionNode.ColumnReference _ ->
                         amountType.kind() == TypeKind.DATE
                                 && !arguments.getFirst().type().hasDate()

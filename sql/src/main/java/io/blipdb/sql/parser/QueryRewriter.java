@@ -35,7 +35,7 @@ public final class QueryRewriter {
         this.text = text;
         TokenCursor tokens = SqlParser.openStoredText(text);
         ranges = tokens.trackRanges();
-        query = QueryParser.parseQuery(tokens);
+        query = StoredDefinitions.readDefinition(() -> QueryParser.parseQuery(tokens));
     }
 
     public Query getQuery() {

@@ -119,6 +119,15 @@ class SqlParserTest {
                 .hasSize(20_001);
     }
 
+    /** SHOW CREATE VIEW, and so every dump, rewrites the text that an earlier release has stored. */
+    @Test
+    void storedQueryKeepsALiteralThatANewOneCannotHave() {
+        String query = "SELECT 1" + "0".repeat(85) + " AS amount";
+        assertThatThrownBy(() -> SqlParser.parsePrepared(query, ParserOptions.DEFAULT))
+                .hasMessageContaining("81 integer digits");
+        assertThat(QueryRewriter.replaceInvalidLabels(query)).isEqualTo(query);
+    }
+
     @Test
     void preparedTextHasExactlyOneStatement() {
         assertThat(SqlParser.parsePrepared("SELECT ?, '?' LIMIT ?;", ParserOptions.DEFAULT)

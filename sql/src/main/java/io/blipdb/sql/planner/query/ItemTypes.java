@@ -1,5 +1,9 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
@@ -15,6 +19,7 @@ import java.util.List;
 /** Gives the select items of a block the types and scales that they have in MySQL's temporary table for that block, if it has one. */
 final class ItemTypes {
     private final BlockScope scope;
+    private final boolean isClientBlock;
     private final boolean keepsBranchScales;
     private final boolean hasWindow;
     private final boolean isMaterialized;
@@ -24,15 +29,16 @@ final class ItemTypes {
     ItemTypes(BlockScope scope, QueryBody.Select select, List<ExpressionNode> nodes) {
         PlanningState state = scope.getState();
         this.scope = scope;
+        isClientBlock = state.isClientBlock(select);
         // The temporary tables for DISTINCT, grouping and windows give each column one scale.
-        keepsBranchScales = state.isClientBlock(select)
+        keepsBranchScales = isClientBlock
                 && !select.distinct()
                 && select.groupBy().isEmpty();
         hasWindow = nodes.stream()
                 .anyMatch(node -> ExpressionNodes.containsMatch(node, ExpressionNode.WindowCall.class::isInstance));
         isMaterialized = state.isDerivedTable(select) && state.roundsResultsOf(select);
         storesExtrema = isMaterialized
-                || (!state.isClientBlock(select) && !select.groupBy().isEmpty());
+                || (!isClientBlock && !select.groupBy().isEmpty());
     }
 
     /** Returns whether the DECIMAL {@code selection} displays the scale of its selected branch. */
@@ -43,6 +49,11 @@ final class ItemTypes {
     /** Converts {@code value}, which is the bound item {@code node}. MIN or MAX of a column has that column's type. */
     Expression convertItem(ExpressionNode node, Expression value) {
         SqlType type = value.type();
+        if (isClientBlock && value instanceof UserVariableValue variable && variable.isUnset()) {
+            // The client receives the text of an unset variable with a binary type.
+            return Derivation.of(SqlType.LONGBLOB)
+                    .apply(Operand.asValue(value), (text, context) -> Conversions.toBytes(text, type, context));
+        }
         if (!type.isNumeric() || node instanceof ExpressionNode.ColumnReference) {
             return value;
         }
