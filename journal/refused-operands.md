@@ -47,3 +47,5 @@ An `Expression` has one type, but in MySQL the reader of a value chooses the con
 **Cost.** A string literal beside a `latin1`, `ascii` or `utf8mb3` column is scanned once for each execution. Speed was not measured.
 
 **The row for the whole page** is closed with these. Of its other statements, six fail with a documented error (`unsupported.txt`), five have two answers in MySQL, and one is an `ALTER TABLE` that only BlipDB accepts.
+
+An [independent test](independent-test-of-queries.md) later narrowed several of these refusals.

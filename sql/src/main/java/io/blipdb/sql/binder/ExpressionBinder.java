@@ -73,7 +73,9 @@ public final class ExpressionBinder {
 
     /** Binds {@code call} with its arguments in this binder's scope. {@link AggregateFunctions#create} has the other parameters. */
     public Aggregate bindAggregate(
-            ExpressionNode.AggregateCall call, boolean isStored, Function<List<Expression>, Aggregate> distinctCountFactory) {
+            ExpressionNode.AggregateCall call,
+            boolean isStored,
+            Function<List<Expression>, Aggregate> distinctCountFactory) {
         deriveParameterTypes(call);
         List<Expression> arguments = castJsonText(call.name(), call.arguments(), bindAll(call.arguments()));
         List<SortKey> sortKeys = call.orderBy().stream()

@@ -21,7 +21,8 @@ final class Variables {
     static Expression bindUserVariable(String name, BindingContext bindingContext) {
         SqlType currentType = bindingContext.getUserVariableType(name);
         if (currentType.kind() == TypeKind.NULL) {
-            return new UserVariableValue(name, SqlType.LONGTEXT.withCollation(bindingContext.getConnectionCollation()), true);
+            return new UserVariableValue(
+                    name, SqlType.LONGTEXT.withCollation(bindingContext.getConnectionCollation()), true);
         }
         SqlType type = widenType(currentType);
         // As in MySQL, a DECIMAL variable shows its own digits, but results that are computed from it have the maximum.
@@ -52,7 +53,12 @@ final class Variables {
                 .withVariability(Variability.VOLATILE)
                 .build(List.of(source), (row, context) -> {
                     Object value = converted.evaluate(row, context);
-                    context.getSession().setUserVariable(name, new TypedValue(type, value));
+                    context.getSession()
+                            .setUserVariable(
+                                    name,
+                                    source.type().kind() == TypeKind.NULL
+                                            ? TypedValue.NULL
+                                            : new TypedValue(type, value));
                     // Cached values may have been computed from the variable.
                     context.getExecutionCache().clear();
                     return value;

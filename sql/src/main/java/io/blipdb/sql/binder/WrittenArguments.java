@@ -1,23 +1,23 @@
 package io.blipdb.sql.binder;
 
-import java.util.Set;
-import io.blipdb.sql.expression.UserVariableValue;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.util.List;
+import java.util.Set;
 
 /** The function arguments whose meaning in MySQL depends on whether they are written as a column, a literal or an expression. */
 final class WrittenArguments {
     /** The functions of whose constant result MySQL takes the time of day as an amount. */
-    private static final Set<String> DATE_DROPPING_FUNCTIONS = Set.of(
-            "convert_tz", "current_timestamp", "date", "from_unixtime", "now", "utc_timestamp");
+    private static final Set<String> DATE_DROPPING_FUNCTIONS =
+            Set.of("convert_tz", "current_timestamp", "date", "from_unixtime", "now", "utc_timestamp");
 
     private WrittenArguments() {}
 

@@ -30,7 +30,7 @@ public enum RefusedOperands {
     FLOAT_IN_TEXT_UNION(
             "a computed FLOAT or DOUBLE(M, D) whose digits exceed the text column of its UNION", "CAST(value AS CHAR)"),
     QUOTIENT_IN_TEXT_UNION(
-            "a quotient in a UNION with text that is grouped under DISTINCT, or constant and too long for that text",
+            "a quotient in a UNION with text that is grouped under DISTINCT, or whose digits exceed the text column",
             "CAST(value AS CHAR)"),
     MEMBERSHIP_IN_MIXED_UNION(
             "IN over a UNION of text and another type that depends on the order of rows",

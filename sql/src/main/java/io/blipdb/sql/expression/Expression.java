@@ -1,8 +1,8 @@
 package io.blipdb.sql.expression;
 
-import java.util.List;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.convert.Conversions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A bound, immutable and thread-safe expression. Other packages implement it for subqueries and session state. */

@@ -1,8 +1,7 @@
 package io.blipdb.sql.expression;
 
-import java.util.Arrays;
-import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.error.RefusedOperands;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.ConversionContext;
@@ -12,6 +11,7 @@ import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

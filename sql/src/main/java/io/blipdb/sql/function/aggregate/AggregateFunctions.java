@@ -133,7 +133,9 @@ public final class AggregateFunctions {
                         Operand.asValue(operand),
                         (best, next) -> Integer.signum(Values.compare(type, next, best)) == direction ? next : best,
                         null,
-                        (best, _) -> isStored && best instanceof BigDecimal number ? Decimals.padZero(number, type.scale()) : best)
+                        (best, _) -> isStored && best instanceof BigDecimal number
+                                ? Decimals.padZero(number, type.scale())
+                                : best)
                 .toAggregate(type);
     }
 

@@ -1,17 +1,17 @@
 package io.blipdb.sql.function.string;
 
-import io.blipdb.sql.type.TypeFamily;
-import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -79,7 +79,8 @@ public final class RegularExpressionFunctions {
 
     private static Operand<PatternSearch> asSearch(Call call, int positionIndex, int optionsIndex) {
         Collation collation = call.resolveCollation(0, 1);
-        Operand<Pattern> pattern = Operand.ofAll(List.of(asSearchText(call.get(1), collation), call.asText(optionsIndex)))
+        Operand<Pattern> pattern = Operand.ofAll(
+                        List.of(asSearchText(call.get(1), collation), call.asText(optionsIndex)))
                 .mapCached((texts, _) -> PatternSearch.compilePattern(
                         texts.getFirst(), (collation.isCaseInsensitive() ? "i" : "c") + texts.getLast(), call.name()));
         return pattern.combineWith(asSearchText(call.get(0), collation), PatternSearch::new)
@@ -88,7 +89,9 @@ public final class RegularExpressionFunctions {
 
     /** MySQL searches in Unicode, so a placeholder can have characters that the character set of {@code collation} lacks. */
     private static Operand<String> asSearchText(Expression argument, Collation collation) {
-        boolean keepsCharacters = ParameterValue.isPlaceholder(argument) && argument.type().family() == TypeFamily.STRING && collation != Collation.BINARY;
+        boolean keepsCharacters = ParameterValue.isPlaceholder(argument)
+                && argument.type().family() == TypeFamily.STRING
+                && collation != Collation.BINARY;
         return Operand.asString(argument, keepsCharacters ? Collation.DEFAULT : collation);
     }
 }

@@ -133,10 +133,6 @@ public final class OutputColumn {
         return unroundedExpression instanceof Constant;
     }
 
-    boolean isFixedInStatement() {
-        return unroundedExpression.variability().isFixedInStatement();
-    }
-
     public boolean isComputed() {
         return !(expression instanceof RowValue value && value.index() == column.slot());
     }

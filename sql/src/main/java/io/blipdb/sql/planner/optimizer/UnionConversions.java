@@ -1,7 +1,5 @@
 package io.blipdb.sql.planner.optimizer;
 
-import com.google.common.base.Ascii;
-import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.RefusedOperands;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -58,7 +56,7 @@ record UnionConversions(PlanningState state, Relation operand, int position) {
                 && streamsItems()
                 && !hasGroupKeys();
         return type.kind() == TypeKind.DECIMAL
-                ? formatDecimal(number, Integer.MAX_VALUE)
+                ? formatDecimal(number, Long.MAX_VALUE)
                 : Coercions.coerceTo(number, isStreamedDouble ? SqlType.DOUBLE : type.withoutDisplayFormat());
     }
 
@@ -66,7 +64,7 @@ record UnionConversions(PlanningState state, Relation operand, int position) {
     private Expression formatForVarchar(Expression number, SqlType target) {
         SqlType type = number.type();
         if (type.kind() == TypeKind.DECIMAL) {
-            return formatDecimal(number, Ints.saturatedCast(target.length()));
+            return formatDecimal(number, target.length());
         }
         if (type.kind() != TypeKind.FLOAT && !type.isScaledFloat()) {
             return Coercions.coerceTo(
@@ -86,18 +84,15 @@ record UnionConversions(PlanningState state, Relation operand, int position) {
         });
     }
 
-    private Expression formatDecimal(Expression number, int maxLength) {
-        // The length of a constant quotient can exceed that in MySQL.
-        boolean isConstant =
-                operand instanceof QueryBlock block && block.outputs().get(position).isFixedInStatement();
-        return Derivation.of(SqlType.LONGTEXT)
-                .apply(Operand.asDecimal(number), (value, _) -> {
-                    String text = value.toPlainString();
-                    if (isConstant && text.length() > maxLength) {
-                        throw RefusedOperands.QUOTIENT_IN_TEXT_UNION.createError();
-                    }
-                    return Ascii.truncate(text, maxLength, "");
-                });
+    /** MySQL cuts a quotient off at the length of the column, which differs there if an operand has a single digit. */
+    private static Expression formatDecimal(Expression number, long maxLength) {
+        return Derivation.of(SqlType.LONGTEXT).apply(Operand.asDecimal(number), (value, _) -> {
+            String text = value.toPlainString();
+            if (text.length() > maxLength) {
+                throw RefusedOperands.QUOTIENT_IN_TEXT_UNION.createError();
+            }
+            return text;
+        });
     }
 
     private boolean hasGroupKeys() {

@@ -237,8 +237,8 @@ final class GroupBinder {
         int index = equivalence.findIndex(calls, call);
         if (index < 0) {
             isInAggregate = true;
-            Aggregate aggregate =
-                    scope.createExpressionBinder().bindAggregate(call, !keyNodes.isEmpty(), DistinctCountAccumulator::createAggregate);
+            Aggregate aggregate = scope.createExpressionBinder()
+                    .bindAggregate(call, !keyNodes.isEmpty(), DistinctCountAccumulator::createAggregate);
             List<Expression> arguments =
                     call.arguments().stream().map(scope::bindExpression).toList();
             isInAggregate = false;

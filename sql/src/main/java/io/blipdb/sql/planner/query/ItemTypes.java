@@ -1,12 +1,11 @@
 package io.blipdb.sql.planner.query;
 
-import io.blipdb.sql.type.convert.Conversions;
-import io.blipdb.sql.expression.Operand;
-import io.blipdb.sql.expression.Derivation;
-import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.QueryBody;
@@ -14,6 +13,7 @@ import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.Conversions;
 import java.util.List;
 
 /** Gives the select items of a block the types and scales that they have in MySQL's temporary table for that block, if it has one. */
@@ -31,14 +31,12 @@ final class ItemTypes {
         this.scope = scope;
         isClientBlock = state.isClientBlock(select);
         // The temporary tables for DISTINCT, grouping and windows give each column one scale.
-        keepsBranchScales = isClientBlock
-                && !select.distinct()
-                && select.groupBy().isEmpty();
+        keepsBranchScales =
+                isClientBlock && !select.distinct() && select.groupBy().isEmpty();
         hasWindow = nodes.stream()
                 .anyMatch(node -> ExpressionNodes.containsMatch(node, ExpressionNode.WindowCall.class::isInstance));
         isMaterialized = state.isDerivedTable(select) && state.roundsResultsOf(select);
-        storesExtrema = isMaterialized
-                || (!isClientBlock && !select.groupBy().isEmpty());
+        storesExtrema = isMaterialized || (!isClientBlock && !select.groupBy().isEmpty());
     }
 
     /** Returns whether the DECIMAL {@code selection} displays the scale of its selected branch. */

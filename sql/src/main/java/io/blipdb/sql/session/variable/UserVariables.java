@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.variable;
 
-import io.blipdb.sql.type.TypeKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.TextFormat;
@@ -61,9 +61,10 @@ public final class UserVariables {
         storeValue(key, exposeAllDigits(newValue));
     }
 
-    /** As in MySQL, a bare NULL leaves a variable its {@code previousType}, and makes a new one binary. */
+    /** As in MySQL, a bare NULL leaves a variable its {@code previousType}, but makes a new or DECIMAL one binary. */
     private static TypedValue createNull(SqlType previousType) {
-        return new TypedValue(previousType.kind() == TypeKind.NULL ? SqlType.LONGBLOB : previousType, null);
+        boolean isBinary = previousType.kind() == TypeKind.NULL || previousType.kind() == TypeKind.DECIMAL;
+        return new TypedValue(isBinary ? SqlType.LONGBLOB : previousType, null);
     }
 
     /** Returns the text of each variable that is not NULL. */
