@@ -88,6 +88,7 @@ public final class Session implements AutoCloseable {
     private boolean isClosed;
     private CompletableFuture<?> resetLockRelease = CompletableFuture.allOf();
     private volatile boolean isStatementKilled;
+    private volatile boolean isConnectionKilled;
 
     Session(long id, SqlEngine engine, Client client) {
         this.id = id;
@@ -405,6 +406,12 @@ public final class Session implements AutoCloseable {
         return isClosed && !isStatementKilled;
     }
 
+    /** Executes KILL. Any thread may call it. The connection closes later, but no statement starts meanwhile. */
+    void killConnection() {
+        isConnectionKilled = true;
+        client.disconnect();
+    }
+
     /** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
         StatementExecution suspended = suspendedExecution;
@@ -467,6 +474,10 @@ public final class Session implements AutoCloseable {
     void startStatement(StatementRequest request, boolean isInterrupted) {
         if (!isClosed) {
             if (request.findReplay() == null && request.getReplayCount() == 0) {
+                if (isConnectionKilled) {
+                    client.disconnect();
+                    return;
+                }
                 engine.getCounter(StatusCounter.STATEMENTS).increment();
                 migration.getKillHistory().recordStatementStart();
                 if (state.getTransaction().findTransaction() == null) {

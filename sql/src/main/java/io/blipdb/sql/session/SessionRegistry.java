@@ -208,7 +208,7 @@ final class SessionRegistry {
         if (request.queryOnly()) {
             target.interruptStatement();
         } else {
-            target.getClient().disconnect();
+            target.killConnection();
         }
         return KillOutcome.KILLED;
     }

@@ -154,6 +154,19 @@ class TransactionControlTest {
         assertThat(first.query("COMMIT; SELECT buyer FROM seat ORDER BY id")).containsExactly("1", "2");
     }
 
+    /** An event loop reads its sockets before it runs the task that closes one of them. */
+    @Test
+    void killedSessionCannotCommitBeforeItsConnectionCloses() {
+        long victimId = Long.parseLong(second.queryRow("BEGIN; UPDATE seat SET buyer = 2; SELECT CONNECTION_ID()"));
+        second.runSession(victim -> {
+            victim.getEngine()
+                    .getSessions()
+                    .killSession(new SessionRegistry.KillRequest(victimId, false, "root", true));
+            victim.executeText("COMMIT");
+        });
+        assertThat(first.query("SELECT buyer FROM seat FOR UPDATE")).containsExactly("NULL", "NULL");
+    }
+
     @Test
     void lockWaitEndsAfterItsTimeoutOrWhenTheHolderDisconnects() {
         first.execute("BEGIN; UPDATE seat SET buyer = 1 WHERE id = 1");
