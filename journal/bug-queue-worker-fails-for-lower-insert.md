@@ -12,5 +12,5 @@ That happened 14 times for 1,666 jobs, without faults. MySQL 8.4 lets it commit.
 
 **Test.** An expected failure in `QueueWorkerLockTest`.
 
-**Closed** in 0.4.0. As in MySQL, what a locking read passes over at `READ COMMITTED` is current for its statement, and is not certified afterwards. That includes rejected rows,
+**Closed** in 0.4.0. As in MySQL, what a locking read passes over at `READ COMMITTED` is current for its statement, and is not certified afterwards. That includes rejected rows [without a lock](independent-test-of-locks.md),
 since a job that is reset fails a worker just like a new one. It gives up the absence of phantoms among locking reads at this level. An autocommit statement still certifies them. `ReadCommittedGapTest`.

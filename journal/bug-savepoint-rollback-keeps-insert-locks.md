@@ -9,7 +9,10 @@
 **Open.** No fix was tried. The undone insert's parent and absent key stay certified reads, so releasing its locks would turn the other's wait into 1213 for their holder, as it did for
 [a rejected row](bug-rejected-row-blocks-insert.md). Its [reference lock](bug-child-insert-ignores-parent-lock.md) stays too.
 
-**Test.** `LockConflictKnownIssuesTest.parentIsDeletedAfterTheRollbackOfItsChildToASavepoint`.
+**Test.** An expected failure in `LockConflictKnownIssuesTest`.
 
-**Closed** in 0.4.0. The rollback releases the locks of the undone keys, and the references that only undone statements have made (`UndoneInserts`). Their reads become plain reads of the transaction's level.
-Dropping them at every level was rejected: the client has seen that the key was absent, so it would allow write skew at `SERIALIZABLE`. There the holder gets 1213 if another transaction commits that key. `UndoneInsertTest`.
+**Narrowed** in 0.4.0. The rollback releases the locks of the undone keys, and the references that only undone statements have made (`UndoneInserts`). Their reads become plain reads of the transaction's level.
+Dropping them at every level was rejected: the client has seen that the key was absent, so it would allow write skew at `SERIALIZABLE`. A release at that level was tried and undone: the holder
+got 1213 if another transaction inserted the key or deleted the parent. Release 0.3.0 makes both wait, and so does MySQL 8.4 unless the savepoint precedes all other statements. `UndoneInsertTest`.
+
+**Remains.** Where reads are certified, locking reads wait too. That needs a lock mode which excludes only inserts, also those of autocommit statements.

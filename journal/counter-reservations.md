@@ -28,7 +28,7 @@ The locks of a sale count as promised, like those of any `UPDATE`. At first they
 | No reservation far from the guard | One large sale or `SET remaining = 0` covers any distance. |
 
 **Tried and undone.** `ROLLBACK TO SAVEPOINT` released a reservation, so that no sale waits for units that nobody wants. The holder then got 1213 if they were gone at its commit:
-168 of about 3,200 transactions in a test with two undone sales in three, against 5 of about 2,300 with the reservation kept. MySQL 8.4 keeps the row locked, and commits both.
+168 of about 3,000 transactions in a test with two undone sales in three, against 5 of about 2,300 with the reservation kept. MySQL 8.4 keeps the row locked, and commits both.
 
 **Inherent.** Two holders that each need the other's units deadlock: both have been answered, where InnoDB would have made the second wait at its first sale.
 

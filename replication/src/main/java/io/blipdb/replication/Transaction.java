@@ -283,8 +283,8 @@ public interface Transaction extends AutoCloseable {
     void rollbackTo(Savepoint savepoint);
 
     /**
-     * Follows a {@link #rollbackTo} between statements. Releases the locks of its inserts, without a
-     * wait. What they have told the client counts as plain reads.
+     * Follows a {@link #rollbackTo} between statements. Unless plain reads are certified, it releases the locks of
+     * its inserts, without a wait. What they have told the client then counts as plain reads.
      */
     void releaseUndoneWrites();
 

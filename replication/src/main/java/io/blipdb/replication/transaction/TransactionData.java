@@ -298,8 +298,11 @@ final class TransactionData implements TransactionLocks.Statement {
 
     /** See {@link io.blipdb.replication.Transaction#releaseUndoneWrites}. A null {@code readKind} records no read. */
     void releaseUndoneWrites(@Nullable AccessKind readKind) {
-        undoneInserts.convertInserts(getTable(), readKind);
-        undoneInserts.convertReferences(getTable(), readKind);
+        // Without its lock, a certified read would turn the wait of another writer into a failure of this transaction.
+        if (readKind != AccessKind.READ) {
+            undoneInserts.convertInserts(getTable(), readKind);
+            undoneInserts.convertReferences(getTable(), readKind);
+        }
         locks.getReservations().keepUnusedLocks();
         releaseUnusedLocks();
     }

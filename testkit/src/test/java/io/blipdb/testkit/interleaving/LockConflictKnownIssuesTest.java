@@ -45,6 +45,14 @@ class LockConflictKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "savepoint_rollback_keeps_insert_locks", message = "the errors.*3572")
+    void lockingReadPassesAnInsertThatASerializableTransactionHasUndone() {
+        cluster.executeScript(first, "BEGIN; SAVEPOINT s; INSERT INTO ticket VALUES (2, 20, 0); ROLLBACK TO s");
+
+        assertNoErrors(List.of(cluster.startStatement(second, "SELECT id FROM ticket FOR UPDATE NOWAIT")));
+    }
+
+    @Test
     @ExpectedFailure(issue = "kill_query_in_replay_rolls_back", message = "the killed statement.*but was: 1213")
     void killQueryDuringALongReplayFailsOnlyItsStatement() {
         String connectionId = cluster.executeStatement(first, "SELECT CONNECTION_ID()")

@@ -9,8 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An insert that a rollback has undone keeps no lock. What it has told its client counts as a plain read. */
+/** An insert that a rollback has undone keeps no lock, unless what it has told its client is certified. */
 @Timeout(300)
 class UndoneInsertTest {
     @AutoClose
@@ -38,15 +39,13 @@ class UndoneInsertTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            READ-COMMITTED  | DELETE FROM event WHERE id = 20        | 0
-            READ-COMMITTED  | INSERT INTO ticket VALUES (2, 10, 6)   | 0
-            READ-COMMITTED  | INSERT INTO ticket VALUES (3, 10, 5)   | 0
-            REPEATABLE-READ | INSERT INTO ticket VALUES (2, 20, 5)   | 0
-            SERIALIZABLE    | SELECT * FROM ticket FOR UPDATE NOWAIT | 0
-            SERIALIZABLE    | DELETE FROM event WHERE id = 20        | 1213
-            SERIALIZABLE    | INSERT INTO ticket VALUES (2, 10, 6)   | 1213
+            READ-COMMITTED  | DELETE FROM event WHERE id = 20
+            READ-COMMITTED  | INSERT INTO ticket VALUES (2, 10, 6)
+            READ-COMMITTED  | INSERT INTO ticket VALUES (3, 10, 5)
+            REPEATABLE-READ | INSERT INTO ticket VALUES (2, 20, 5)
+            REPEATABLE-READ | SELECT * FROM ticket FOR UPDATE NOWAIT
             """)
-    void rollbackToASavepointReleasesTheLocksOfAnInsert(String level, String sql, int expectedCommitError) {
+    void rollbackToASavepointReleasesTheLocksOfAnInsert(String level, String sql) {
         cluster.executeScript(
                 first,
                 "SET transaction_isolation = '%s'; BEGIN; INSERT INTO event VALUES (30); %s"
@@ -55,7 +54,23 @@ class UndoneInsertTest {
         assertThat(cluster.tryStatement(second, sql)).isZero();
 
         cluster.executeScript(second, "COMMIT");
-        assertThat(cluster.tryStatement(first, "COMMIT")).isEqualTo(expectedCommitError);
+        assertThat(cluster.tryStatement(first, "COMMIT")).isZero();
+    }
+
+    /** As in MySQL at REPEATABLE READ. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM event WHERE id = 20", "INSERT INTO ticket VALUES (2, 10, 6)"})
+    void writeThatWouldFailASerializableTransactionWaitsForIt(String sql) {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = 'SERIALIZABLE'; BEGIN; INSERT INTO event VALUES (30); " + UNDONE_INSERT);
+        CompletableFuture<Response> write = cluster.startStatement(second, sql);
+        assertThat(write).isNotDone();
+
+        assertThat(cluster.tryStatement(first, "COMMIT")).isZero();
+
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+        cluster.executeScript(second, "COMMIT");
     }
 
     @Test
@@ -81,7 +96,7 @@ class UndoneInsertTest {
     void lockThatAnotherStatementNeedsStays(String before, String after, String sql) {
         cluster.executeScript(
                 first,
-                "SET transaction_isolation = 'SERIALIZABLE'; BEGIN; %s; %s; %s"
+                "SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; %s; %s; %s"
                         .formatted(before, UNDONE_INSERT, after));
 
         assertThat(cluster.tryStatement(second, sql)).isEqualTo(1205);
