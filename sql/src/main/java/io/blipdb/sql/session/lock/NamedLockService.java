@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * One node's part of the named locks. A lock is a replicated row, taken by a certified transaction, so a blip or a
  * sequencer handover can neither lose it nor grant it twice. A row counts only while its member is in the view or its
  * routed session may still take it over, and each member deletes the rows that none of its sessions claims, such as
- * those of its previous process. It also deletes those of evicted members, which would count again at their return.
+ * those of its previous process once {@link InheritedLocks} have expired. It also deletes those of evicted members, which would count again at their return.
  */
 public final class NamedLockService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NamedLockService.class);
@@ -63,6 +63,7 @@ public final class NamedLockService implements AutoCloseable {
     private final LongPredicate isConnectionEnded;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
+    private final InheritedLocks inheritedLocks = new InheritedLocks(TAKEOVER_TIMEOUT);
 
     /** The names that each closed session still claims for its next node. */
     private final Map<SessionLocks, List<String>> movingNamesByOwner = new ConcurrentHashMap<>();
@@ -97,7 +98,7 @@ public final class NamedLockService implements AutoCloseable {
     Long findOwner(String name) {
         return transactionManager
                 .executeBlocking(transaction -> readValidRecord(transaction, name)
-                        .filter(lock -> claims.containsKey(name) || !needsLocalClaim(transaction, lock)))
+                        .filter(lock -> claims.containsKey(name) || !needsLocalClaim(transaction, name, lock)))
                 .map(LockRecord::connectionId)
                 .orElse(null);
     }
@@ -114,8 +115,10 @@ public final class NamedLockService implements AutoCloseable {
         LockRecord lock = createRecord(owner);
         try {
             boolean isAcquired = names.stream().allMatch(name -> addClaim(name, pendingClaim))
-                    && committer.test(transaction ->
-                            names.forEach(name -> transaction.put(encodeKey(name), lock.encode(), ColumnMask.ALL)));
+                    && committer.test(transaction -> {
+                        inheritedLocks.recordWrite(names);
+                        names.forEach(name -> transaction.put(encodeKey(name), lock.encode(), ColumnMask.ALL));
+                    });
             if (isAcquired) {
                 names.forEach(name ->
                         claims.replace(name, pendingClaim, new Claim(owner, acquisitionCount.incrementAndGet())));
@@ -181,7 +184,7 @@ public final class NamedLockService implements AutoCloseable {
 
     boolean isHeldWithoutLocalClaim(Transaction transaction, String name) {
         return readValidRecord(transaction, name)
-                .filter(lock -> !needsLocalClaim(transaction, lock))
+                .filter(lock -> !needsLocalClaim(transaction, name, lock))
                 .isPresent();
     }
 
@@ -335,7 +338,11 @@ public final class NamedLockService implements AutoCloseable {
                     .filter(owner -> isConnectionEnded.test(owner.getConnectionId()))
                     .forEach(this::removeMovingClaims);
             claims.forEach(this::discardClaimIfLost);
-            List<String> unclaimedNames = transactionManager.isPrimary() ? listUnclaimedNames() : List.of();
+            if (!transactionManager.isPrimary()) {
+                return;
+            }
+            inheritedLocks.startTimeout();
+            List<String> unclaimedNames = listUnclaimedNames();
             if (!unclaimedNames.isEmpty()) {
                 deleteUnclaimedRecords(unclaimedNames);
             }
@@ -383,7 +390,7 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     private boolean isObsolete(Transaction transaction, String name, LockRecord lock) {
-        return !claims.containsKey(name) && (needsLocalClaim(transaction, lock) || !isValid(transaction, lock));
+        return !claims.containsKey(name) && (needsLocalClaim(transaction, name, lock) || !isValid(transaction, lock));
     }
 
     private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
@@ -404,8 +411,12 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     /** Returns whether {@code lock} is valid only while a session of this node claims it. */
-    private boolean needsLocalClaim(Transaction transaction, LockRecord lock) {
-        return isLocal(lock) && !retainsLocks.test(transaction, lock.connectionId());
+    private boolean needsLocalClaim(Transaction transaction, String name, LockRecord lock) {
+        return isLocal(lock)
+                && !retainsLocks.test(transaction, lock.connectionId())
+                && !(lock.isMovable()
+                        && inheritedLocks.awaitsTakeover(name)
+                        && !isConnectionEnded.test(lock.connectionId()));
     }
 
     private boolean isLocal(LockRecord lock) {
