@@ -1,5 +1,8 @@
 package io.blipdb.sql.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -7,6 +10,8 @@ import java.util.List;
  *
  * @param visible whether the planner may choose the index; writes maintain it either way
  * @param implicit whether the index was created for a foreign key, so that a declared index may replace it
+ * @param formerKeyspaceIds its keyspaces before the table copies of release 0.3.0, which alone writes them. They stay until
+ *     ALTER TABLE replaces the index, because a follower's fingerprint of an interrupted change covers them.
  */
 public record Index(
         String name,
@@ -15,11 +20,13 @@ public record Index(
         List<IndexPart> parts,
         boolean visible,
         boolean implicit,
-        String comment) {
+        String comment,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> formerKeyspaceIds) {
     public static final String PRIMARY_NAME = "PRIMARY";
 
     public Index {
         parts = List.copyOf(parts);
+        formerKeyspaceIds = List.copyOf(requireNonNullElse(formerKeyspaceIds, List.of()));
     }
 
     public boolean isPrimary() {
@@ -27,7 +34,7 @@ public record Index(
     }
 
     public Index withKeyspaceId(int newKeyspaceId) {
-        return new Index(name, newKeyspaceId, unique, parts, visible, implicit, comment);
+        return new Index(name, newKeyspaceId, unique, parts, visible, implicit, comment, List.of());
     }
 
     public List<Integer> getColumnPositions() {

@@ -1,7 +1,5 @@
 package io.blipdb.sql.ddl.edit;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -9,8 +7,9 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.TableDefinition;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * hold such locks across the upgrade, so each node moves them to the current keyspaces before its first statement. Thread-safe.
  */
 public final class FormerKeyspaceLocks {
-    /** What is needed of a table's record. */
-    private record StoredTable(List<StoredIndex> indexes) {}
-
-    private record StoredIndex(int keyspaceId, @Nullable List<Integer> formerKeyspaceIds) {}
-
     private final TransactionManager manager;
     private @Nullable CompletableFuture<?> move;
     private volatile boolean areMoved;
@@ -67,10 +61,9 @@ public final class FormerKeyspaceLocks {
                 Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID))) {
             while (cursor.next()) {
                 if (CatalogKeys.isTableKey(cursor.getKey())) {
-                    for (StoredIndex index : CatalogCodec.decodeRecord(cursor.getValue(), StoredTable.class)
+                    for (Index index : CatalogCodec.decodeRecord(cursor.getValue(), TableDefinition.class)
                             .indexes()) {
-                        requireNonNullElse(index.formerKeyspaceIds(), List.<Integer>of())
-                                .forEach(formerId -> currentIds.put(formerId, index.keyspaceId()));
+                        index.formerKeyspaceIds().forEach(formerId -> currentIds.put(formerId, index.keyspaceId()));
                     }
                 }
             }

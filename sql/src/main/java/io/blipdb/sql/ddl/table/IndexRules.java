@@ -77,7 +77,8 @@ public final class IndexRules {
                 parts,
                 draft.visible(),
                 draft.implicit(),
-                draft.comment());
+                draft.comment(),
+                List.of());
     }
 
     private static IndexPart resolvePart(IndexedColumn column, List<Column> columns, boolean allowsLongKey) {
