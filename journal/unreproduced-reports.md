@@ -1,6 +1,6 @@
 # Reports that no test reproduces
 
-Each of the README's known issues has a test. These reports have none. All attempts ran on three cores of a busy machine, so their times say little.
+Each of the [known issues](../docs/known-issues.md) has a test. These reports have none. All attempts ran on three cores of a busy machine, so their times say little.
 
 ## Not reproduced
 
@@ -24,7 +24,6 @@ These were compared with the manual, and not run again.
 | Report | Limit |
 |---|---|
 | A deadlock of [named locks with row or table locks](bug-named-lock-deadlock-is-not-detected.md) ends by timeout | Release 0.2.0 promised no detection for named locks. |
-| A schema change that another node continues [runs without its `LOCK`](bug-locked-alter-gets-1047-but-commits.md) | A table lock ends with its session, and that session is closed. |
 | A move gives 1213 if [a named lock changed its holder](bug-many-lock-tests-pin-transaction.md) within one statement | A replay fails if a result differs. |
 | Two rebooted members of three [wait beside an empty disk](bug-restored-member-blocks-reboot-of-all.md) | [After reboots](../docs/operations.md#after-an-outage), a bare quorum needs `confirm-disk`. |
 
@@ -43,14 +42,12 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 
 | Report | Why |
 |---|---|
-| `serial IN (SELECT ?)` compares a string above 2^53 as a DOUBLE | Of two neighbors it matches both and MySQL 8.4 neither, so MySQL gives no expected value. |
 | `setNString` stores an emoji, where MySQL gives 1366 | Nothing is lost or wrong. |
 
 ## Seen, and not traced
 
 - In a cluster of releases 0.2.0 and 0.3.0, 54 of 64,715 `KILL`s got 1094, and 7 `SKIP LOCKED` reads were empty after a killed `UPDATE`.
 - One cancellation by Connector/J failed with "Communications link failure" during faults.
-- A re-executed `SUM(IF(c, ?, datetime)) OVER ()` differed from MySQL.
 - `BlipTest` with nine nodes had a commit gap of 7 s on b81690cb, at a load average of about 150 on 32 cores. The nodes' logs show stalls of 10 s beyond the injected blip, so CPU starvation is the likely cause.
 - A new routed session was twice in no node's process list just after its login. It may have moved between the queries. In 424 logins during short pauses of the nodes, `KILL QUERY` found every session, and the lists all 212 that were checked.
 - In a history with DDL, one lock holder got 1213 for a schema conflict that the record does not explain. One routed batch got 1047 during a member's replacement.
@@ -64,14 +61,9 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A routed holder of a named lock was closed during its node's graceful stop.
 - On overloaded cores, one reboot of nine nodes took over 90 s, and a benchmark had 119,473 failed requests with correct data.
 - Unlike in MySQL, `HAVING (SELECT alias)` is sometimes accepted, a binary `? COLLATE utf8mb4_bin` gets 1253, invalid bytes give other results in `NULLIF` and `LOWER`, and strict mode refuses `'053880179051231eabc'` as a `TIME`.
-- While `ALTER TABLE` repeatedly copied a table of 20,000 rows, a transaction's first `UPDATE` of all rows got 1213 for a lock cycle in 7 of 15 attempts, with no fault and no other writer. With another timing it waited for 30 s, until the copies ended. It committed beside each of eight single copies, and without copies. No test shows either.
 - A routed queue worker's `COMMIT` got 1213 for a conflict on a table into which it had only inserted a generated key, while `FLUSH TABLES WITH READ LOCK` waited and one disk stalled. Without faults, 1,364 jobs beside 76 such statements all committed.
 
 ## Only read in the code, and not tried
 
-- A pending `ALTER TABLE ... RENAME` may publish a name that another session has locked.
 - `fitToCapacity` may drop the locks of unique keys when requests race at half of the lock table's capacity.
-- A view that a view of release 0.1.0 reads is [bound by the old rule](bug-old-view-with-binary-literal-fails.md) for binary literals.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
-- Two volumes that both return to stale witnesses count as confirmed, like the memory snapshot of the README.
-- `SHOW CREATE TABLE` in an old snapshot shows the old definition under a newer grant.
