@@ -18,10 +18,14 @@ final class GrowthLimiter {
     private final Replica replica;
     private final ConditionTimer lateHolderTimer;
 
+    /** It doubles with each return to the old voters, or a required holder with a slow disk would always be late. */
+    private long lateHolderTimeoutNanos;
+
     GrowthLimiter(NodeContext context) {
         this.context = context;
         this.replica = context.replica();
         this.lateHolderTimer = new ConditionTimer(context.clock());
+        this.lateHolderTimeoutNanos = context.timeouts().settleNanos();
     }
 
     /** Returns whether a change to {@code next} succeeds if the holders of the latest membership also log its entry. */
@@ -38,21 +42,24 @@ final class GrowthLimiter {
         }
         long holderMask = context.peers().createMask(this::isHolder);
         long lateMask = joint.getVoterMask() & context.peers().createMask(Peer::isHeard) & ~holderMask;
-        if (lateMask != 0 && !lateHolderTimer.hasHeld(true, context.timeouts().settleNanos())) {
+        if (lateMask != 0 && !lateHolderTimer.hasHeld(true, lateHolderTimeoutNanos)) {
             return null;
         }
         lateHolderTimer.reset();
         VoterSet current = joint.voterSets().getFirst();
-        return joint.permitsVoters(next, holderMask)
-                ? joint.withVoterHistory(joint.getVoterHistory().withChange(current, next, holderMask))
-                : joint.withVoterSets(List.of(current));
+        if (!joint.permitsVoters(next, holderMask)) {
+            lateHolderTimeoutNanos = Math.min(2 * lateHolderTimeoutNanos, context.timeouts().evictionNanos());
+            return joint.withVoterSets(List.of(current));
+        }
+        lateHolderTimeoutNanos = context.timeouts().settleNanos();
+        return joint.withVoterHistory(joint.getVoterHistory().withChange(current, next, holderMask));
     }
 
     void resetTimer() {
         lateHolderTimer.reset();
     }
 
-    private boolean isHolder(Peer peer) {
+    boolean isHolder(Peer peer) {
         return peer.isHeard()
                 && peer.getAcknowledged().epoch() == replica.getPromisedEpoch()
                 && peer.getAcknowledged().seqno() >= replica.getMembershipSeqno();

@@ -5,6 +5,7 @@ import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.VoterSet;
 import io.blipdb.group.order.Deliverer;
+import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -23,6 +24,8 @@ public final class Reconfigurer {
     private final Deliverer deliverer;
     private final PrimaryTracker primaryTracker;
     private final IntervalTimer resendTimer;
+    private final GrowthLimiter growthLimiter;
+    private final ConditionTimer limitTimer;
     private @Nullable Request pending;
     private boolean sent;
 
@@ -31,6 +34,8 @@ public final class Reconfigurer {
         this.deliverer = deliverer;
         this.primaryTracker = primaryTracker;
         this.resendTimer = new IntervalTimer(context.clock(), context.timeouts().handoverNanos());
+        this.growthLimiter = new GrowthLimiter(context);
+        this.limitTimer = new ConditionTimer(context.clock());
     }
 
     public void addRequest(List<Member> members, boolean excludesEarlierSnapshots, CompletableFuture<Void> result) {
@@ -49,6 +54,7 @@ public final class Reconfigurer {
                 result,
                 context.clock().getNowNanos());
         sent = false;
+        limitTimer.reset();
     }
 
     /** Rejects the request unless the delivered members are {@code expectedMembers}, from which it was derived. */
@@ -88,6 +94,24 @@ public final class Reconfigurer {
             failRequest("this member left the primary component; check the current members before retrying");
         } else if (!committed) {
             sendRequest(request);
+        } else {
+            failIfHolderIsMissing(membership);
+        }
+    }
+
+    /** A voter that the growth limit requires may stop after the change was committed. */
+    private void failIfHolderIsMissing(Membership membership) {
+        boolean isLimited = !growthLimiter.permitsChange(VoterSet.createUnassigned(membership.members()));
+        if (limitTimer.hasHeld(isLimited, context.timeouts().evictionNanos())) {
+            List<String> missingNames = membership.voterSets().getFirst().voters().stream()
+                    .map(voter -> context.peers().getPeer(voter.memberId()))
+                    .filter(peer -> !growthLimiter.isHolder(peer))
+                    .map(peer -> context.peers().getName(peer.getId()))
+                    .toList();
+            failRequest(("the change is NOT in force yet, because the growth limit requires the stopped or stalled %s."
+                            + " It takes effect when they have caught up, or after `blipdb member reweight` with an"
+                            + " unchanged weight and --confirm-no-earlier-snapshots. Keep removed members running until then")
+                    .formatted(missingNames));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The simulation that a seed stands for: random faults, then progress on a bare quorum, then on all nodes. */
@@ -109,10 +110,22 @@ public final class RandomSimulation {
             }
         }
         confirmDisksIfNeeded(cluster, budget, stoppedIds);
-        // The growth limit may withhold a newcomer's vote until the stopped members return. The last phase awaits it.
-        simulation.awaitCommitsExcept(node -> !stoppedIds.isEmpty()
+        Predicate<SimulatedNode> isAtGrowthLimit = node -> !stoppedIds.isEmpty()
+                && node.isRunning()
                 && budget.isAwaitingVote(node)
-                && node.getStatus().waitingReason().contains("growth limit"));
+                && node.getStatus().waitingReason().contains("growth limit");
+        simulation.awaitCommitsExcept(isAtGrowthLimit);
+        if (nodes.stream().anyMatch(isAtGrowthLimit)) {
+            liftGrowthLimit(simulation);
+            simulation.awaitCommits();
+        }
+    }
+
+    /** The operator does what the status of a newcomer without a vote advises. */
+    private static void liftGrowthLimit(Simulation simulation) {
+        SimulatedCluster cluster = simulation.getCluster();
+        simulation.awaitCondition("a sequencer exists", () -> cluster.findSequencer().isPresent());
+        cluster.changeMembersWithoutLimit(cluster.findSequencer().orElseThrow(), cluster.findConfiguredMembers());
     }
 
     /** The operator vouches for the intact disks, but only if the running nodes cannot prove that they suffice. */

@@ -11,6 +11,7 @@ import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import io.blipdb.testkit.simulation.invariant.InvariantViolation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,44 @@ class SimulatedGrowthLimitTest {
     }
 
     @Test
+    void changeCompletesIfARequiredHolderHasASlowDisk() {
+        try (var test = new ScriptedCluster(4)) {
+            stallRepeatedly(test, test.getFollowers().getFirst(), Duration.ofMillis(700));
+
+            test.addMembers(1, false);
+
+            test.verifyRecovery();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void requestNamesARequiredHolderThatStopsBeforeTheVote(boolean isConfirmed) {
+        try (var test = new ScriptedCluster(4)) {
+            SimulatedNode stopped = test.getFollowers().getFirst();
+            SimulatedNode requester = test.getFollowers().getLast();
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            members.add(test.cluster.addNode(1));
+            CompletableFuture<Void> result = test.cluster.changeMembers(requester, members);
+            test.runForMillis(1000);
+            stopped.kill();
+            test.cluster.startNode(test.cluster.getNode(4));
+
+            test.simulation.awaitCondition("the change is answered", result::isDone);
+            assertThat(result.exceptionNow())
+                    .hasMessageContainingAll(
+                            "NOT in force", "[node" + stopped.getId() + "]", "--confirm-no-earlier-snapshots");
+
+            if (isConfirmed) {
+                assertThat(test.changeMembers(members, true)).isCompleted();
+            } else {
+                test.simulation.startAllNodes();
+            }
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
     void confirmationIsRefusedForAMemberThatDoesNotRun() {
         try (var test = new ScriptedCluster(3)) {
             List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
@@ -199,6 +238,14 @@ class SimulatedGrowthLimitTest {
 
             assertNodesResume(test, test.getNodes(0));
         }
+    }
+
+    private static void stallRepeatedly(ScriptedCluster test, SimulatedNode node, Duration stallDuration) {
+        Runnable endStall = ProcessFaults.stallDevice(node.getLogDevice());
+        test.scheduler.scheduleAfter(stallDuration.toNanos(), () -> {
+            endStall.run();
+            stallRepeatedly(test, node, stallDuration);
+        });
     }
 
     private static CompletableFuture<Void> requestFurtherMember(ScriptedCluster test) {
