@@ -43,6 +43,7 @@ final class Database {
     private final ReferenceCount referenceCount = new ReferenceCount();
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
     private long durableSeqno;
+    private long toleratedErrorCount;
     private volatile boolean obsolete;
 
     /** Reported to the writer, so that the node stops whichever reader found it. */
@@ -166,13 +167,12 @@ final class Database {
         if (flushingSeqnos.isEmpty()) {
             return durableSeqno;
         }
-        if (execute(handle -> handle.getLongProperty("rocksdb.background-errors")) > 0) {
-            // RocksDB reveals the cause, such as corruption that a compaction found, only by failing a write.
+        long errorCount = execute(handle -> handle.getLongProperty("rocksdb.background-errors"));
+        if (errorCount > toleratedErrorCount) {
+            // Each background error fails later writes with its cause, except that of a compaction without disk space.
             writeEmptyBatch();
-            throw new StorageException(
-                    "A flush or compaction failed; check the free disk space and " + directory.resolve("LOG"),
-                    false,
-                    null);
+            LOGGER.warn("A compaction in {} failed, and is repeated once there is disk space", directory);
+            toleratedErrorCount = errorCount;
         }
         long unflushedCount = execute(handle -> handle.getLongProperty("rocksdb.num-immutable-mem-table"));
         while (flushingSeqnos.size() > unflushedCount) {
