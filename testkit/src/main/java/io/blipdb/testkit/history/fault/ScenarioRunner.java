@@ -186,9 +186,16 @@ public final class ScenarioRunner {
 
     private void forceFullCopy(List<Integer> joiners, int writer)
             throws IOException, SQLException, InterruptedException {
-        isolateNodes(joiners, random.nextBoolean() ? 500 : 11_000);
+        // The logs keep what a member of the view lacks, so the joiners must leave it.
+        if (random.nextBoolean()) {
+            log.accept("  stop " + formatNodes(joiners));
+            cluster.stopNodes(joiners);
+        } else {
+            isolateNodes(joiners, 11_000);
+        }
         cluster.overflowLog(writer, random);
         network.healLinks();
+        cluster.startStoppedNodes();
         if (random.nextInt(3) == 0) {
             Thread.sleep(random.nextInt(1500));
             hasLostQuorum = nodeCount - joiners.size() == quorumSize;
