@@ -41,6 +41,9 @@ public interface TransactionManager {
 
     int getLocalMemberId();
 
+    /** Fails with DISK_FULL while the log has no space for the entries of new locks. */
+    void checkLockAdmission();
+
     /** Returns the id that a restore from a backup, or a forced recovery, replaces. */
     long getClusterId();
 

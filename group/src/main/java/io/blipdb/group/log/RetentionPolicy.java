@@ -48,12 +48,20 @@ final class RetentionPolicy {
         return segments.get(index).firstSeqno();
     }
 
-    /** Omits the first and the last unarchived segment, which a current archive may also lack in part. */
-    boolean isArchiveBacklogFull(List<Segment> segments) {
+    /**
+     * Returns the lowest seqno at which a backlog may start to stay within {@code factor} times its limits. It omits the
+     * first and the last segment of the backlog, which a current archive may also lack in part.
+     */
+    long findBacklogLimitSeqno(List<Segment> segments, int factor) {
         int lastIndex = segments.size() - 1;
-        List<Segment> backlog =
-                segments.subList(Math.min(findSegmentIndex(segments, unarchivedSeqno) + 1, lastIndex), lastIndex);
-        return backlog.size() >= MAX_BACKLOG_SEGMENT_COUNT || sumBytes(backlog) > getSpaceLimitBytes();
+        long sizeBytes = 0;
+        for (int index = lastIndex - 1; index > 0; index--) {
+            sizeBytes += segments.get(index).sizeBytes();
+            if (lastIndex - index >= factor * MAX_BACKLOG_SEGMENT_COUNT || sizeBytes > factor * getSpaceLimitBytes()) {
+                return segments.get(index).firstSeqno();
+            }
+        }
+        return 0;
     }
 
     static long sumBytes(List<Segment> segments) {

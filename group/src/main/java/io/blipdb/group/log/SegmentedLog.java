@@ -228,7 +228,9 @@ public final class SegmentedLog implements Log, Closeable {
     public RetentionStatus retainUnarchived(long seqno) {
         retention.setUnarchivedSeqno(seqno);
         checkedSegments = List.of();
-        return new RetentionStatus(firstSeqno, retention.isArchiveBacklogFull(writer.getSegments()));
+        List<Segment> segments = writer.getSegments();
+        return new RetentionStatus(
+                firstSeqno, retention.findBacklogLimitSeqno(segments, 1), retention.findBacklogLimitSeqno(segments, 2));
     }
 
     /** Returns the disk space of the segments in use. Any thread may call it. */

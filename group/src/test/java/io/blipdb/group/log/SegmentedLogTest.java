@@ -239,21 +239,20 @@ class SegmentedLogTest {
         fixture.log.retainUnarchived(300);
         fixture.commitEntries(900, 1);
         fixture.log.retainFrom(900);
-        assertThat(fixture.log.retainUnarchived(300).isArchiveBacklogFull()).isFalse();
+        assertThat(fixture.log.retainUnarchived(300).writeLimitSeqno()).isLessThanOrEqualTo(300);
 
         fixture.log.reportFreeSpace(0);
         fixture.commitEntries(2, 1);
 
         assertThat(fixture.log.getFirstSeqno()).isBetween(2L, 300L);
-        assertThat(fixture.log.retainUnarchived(300).isArchiveBacklogFull()).isTrue();
-        assertThat(fixture.log.retainUnarchived(900).isArchiveBacklogFull()).isFalse();
+        assertThat(fixture.log.retainUnarchived(300).writeLimitSeqno()).isBetween(301L, 900L);
     }
 
     @Test
     void unarchivedEntriesAreReportedBeyondTheSegmentLimit() throws IOException {
         LogFixture fixture = new LogFixture(directory, new LogOptions(256, 8192, 0));
         fixture.log.retainUnarchived(1);
-        while (!fixture.log.retainUnarchived(1).isArchiveBacklogFull()) {
+        while (fixture.log.retainUnarchived(1).writeLimitSeqno() <= 1) {
             assertThat(fixture.log.getLastSeqno()).isLessThan(100_000);
             fixture.commitEntries(100, 1);
             fixture.log.retainFrom(fixture.log.getLastSeqno());

@@ -50,6 +50,7 @@ public final class LockManager {
     }
 
     private final int memberId;
+    private volatile @Nullable String refusal;
     private final ContentionTracker contention;
     private final Ticker ticker;
     private final LockOutbox outbox;
@@ -173,6 +174,13 @@ public final class LockManager {
                 }
             }
         }
+        if (refusal != null && purpose == LockPurpose.UPDATE_LOCK) {
+            return null;
+        }
+        CompletableFuture<@Nullable Void> failure = findRefusal();
+        if (failure != null) {
+            return failure;
+        }
         boolean isInstant = purpose == LockPurpose.INSTANT;
         List<Access> fittingLocks = provisionalLocks.isEmpty()
                         || LockSets.fitsRequest(Stream.concat(locks.stream(), provisionalLocks.stream())
@@ -192,6 +200,19 @@ public final class LockManager {
         return owner.hasSentCommand
                 ? locks.stream().filter(lock -> !table.isHeld(owner.id, lock)).toList()
                 : locks;
+    }
+
+    /** Makes requests for new locks fail with {@code message}, as on a full disk, until it is null again. */
+    public void setRefusal(@Nullable String message) {
+        refusal = message;
+    }
+
+    /** See {@link #setRefusal}. */
+    public void checkAdmission() {
+        String message = refusal;
+        if (message != null) {
+            throw new TransactionException(Reason.DISK_FULL, message);
+        }
     }
 
     /** Releases as many of {@code locks} as fit in a request. */
@@ -250,6 +271,10 @@ public final class LockManager {
     /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */
     public CompletableFuture<@Nullable Void> requestAvailableLocks(
             LockOwner owner, List<Access> locks, int maxCount, long sinceSeqno) {
+        CompletableFuture<@Nullable Void> failure = findRefusal();
+        if (failure != null) {
+            return failure;
+        }
         return sendRequest(
                 owner,
                 locks,
@@ -619,6 +644,13 @@ public final class LockManager {
 
     private boolean isBlocked(LockOwner owner, Access access) {
         return table.hasConflict(owner.id, access) && !isHeld(owner, access);
+    }
+
+    private @Nullable CompletableFuture<@Nullable Void> findRefusal() {
+        String message = refusal;
+        return message == null
+                ? null
+                : CompletableFuture.<@Nullable Void>failedFuture(new TransactionException(Reason.DISK_FULL, message));
     }
 
     private CompletableFuture<@Nullable Void> sendTakeover(LockOwner owner, LockPurpose purpose) {

@@ -82,6 +82,11 @@ public final class Replica implements AutoCloseable {
         core.getResources().setWriteRefusal(message);
     }
 
+    /** Like {@link #setWriteRefusal}, for new locks. */
+    public void setLockRefusal(@Nullable String message) {
+        core.getLocks().setRefusal(message);
+    }
+
     public ChannelService getChannels() {
         return core.getChannels();
     }

@@ -180,6 +180,10 @@ public final class ReplicaCore {
         return archiveMessenger;
     }
 
+    LockManager getLocks() {
+        return services.locks();
+    }
+
     ClusterResources getResources() {
         return services.resources();
     }

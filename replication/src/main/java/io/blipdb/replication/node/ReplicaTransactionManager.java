@@ -73,6 +73,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public void checkLockAdmission() {
+        services.locks().checkAdmission();
+    }
+
+    @Override
     public int getLocalMemberId() {
         return group.getLocalMemberId();
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * What this member knows of all archives. Each entry through the covered seqno is in some archive, or in a gap that was
@@ -88,6 +89,15 @@ final class ArchiveCoverage {
 
     /** Returns the error message for writes while a running member has no room for more unarchived entries. */
     synchronized Optional<String> findWriteRefusal(GroupStatus status) {
+        return findRefusal(status, RetentionStatus::writeLimitSeqno);
+    }
+
+    /** Like {@link #findWriteRefusal}, for new locks. */
+    synchronized Optional<String> findLockRefusal(GroupStatus status) {
+        return findRefusal(status, RetentionStatus::lockLimitSeqno);
+    }
+
+    private Optional<String> findRefusal(GroupStatus status, ToLongFunction<RetentionStatus> limitSeqno) {
         List<String> archiverNames = status.listAllMembers().stream()
                 .filter(member -> archiverIds.contains(member.member().id()))
                 .map(member -> member.member().name())
@@ -95,7 +105,7 @@ final class ArchiveCoverage {
         return status.listAllMembers().stream()
                 .filter(member -> !archiverNames.isEmpty()
                         && member.reachable()
-                        && isBacklogFull(member.member().id()))
+                        && isBacklogFull(member.member().id(), limitSeqno))
                 .findFirst()
                 .map(member ->
                         ("The table is full: the archive of %s lacks the commits after seqno %d, and the log of %s"
@@ -106,9 +116,9 @@ final class ArchiveCoverage {
                                         member.member().name()));
     }
 
-    private boolean isBacklogFull(int memberId) {
+    private boolean isBacklogFull(int memberId, ToLongFunction<RetentionStatus> limitSeqno) {
         RetentionStatus log = logsByMember.get(memberId);
-        return log != null && log.isArchiveBacklogFull();
+        return log != null && getUnarchivedSeqno() < limitSeqno.applyAsLong(log);
     }
 
     private long getFirstSeqno(int memberId) {

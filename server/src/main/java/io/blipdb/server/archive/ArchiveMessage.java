@@ -30,7 +30,7 @@ sealed interface ArchiveMessage {
                 writer.writeByte(REPORT_TYPE)
                         .writeVarint(coveredSeqno)
                         .writeList(archiverIds, id -> writer.writeVarint(id));
-                writer.writeVarint(log.firstSeqno()).writeBoolean(log.isArchiveBacklogFull());
+                writer.writeVarint(log.firstSeqno()).writeVarint(log.writeLimitSeqno()).writeVarint(log.lockLimitSeqno());
             }
             case EntriesRequest(long seqno) -> writer.writeByte(REQUEST_TYPE).writeVarint(seqno);
             case EntriesReply(long seqno, List<LogEntry> entries) ->
@@ -49,7 +49,7 @@ sealed interface ArchiveMessage {
                 new Report(
                         reader.readVarint(),
                         Set.copyOf(reader.readList(reader::readVarintAsInt)),
-                        new RetentionStatus(reader.readVarint(), reader.readBoolean()));
+                        new RetentionStatus(reader.readVarint(), reader.readVarint(), reader.readVarint()));
             case REQUEST_TYPE -> new EntriesRequest(reader.readVarint());
             case REPLY_TYPE ->
                 new EntriesReply(

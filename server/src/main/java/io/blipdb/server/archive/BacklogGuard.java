@@ -171,6 +171,7 @@ public final class BacklogGuard implements Closeable {
         }
         Optional<String> refusal = coverage.findWriteRefusal(status);
         replica.setWriteRefusal(refusal.orElse(null));
+        replica.setLockRefusal(coverage.findLockRefusal(status).orElse(null));
         if (refusal.isPresent() != isRefusingWrites) {
             isRefusingWrites = refusal.isPresent();
             refusal.ifPresentOrElse(

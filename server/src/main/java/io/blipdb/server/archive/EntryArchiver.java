@@ -25,6 +25,7 @@ final class EntryArchiver extends ArchiveTask {
     private final BacklogGuard guard;
     private long clusterId;
     private long nextSeqno;
+    private long awaitedSeqno;
     private long recordedGapSeqno;
     private volatile long archivedSeqno;
     private volatile long lastMissingSeqno;
@@ -59,6 +60,10 @@ final class EntryArchiver extends ArchiveTask {
         List<LogEntry> entries = group.readCommitted(nextSeqno, READ_BYTES).join();
         if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) {
             entries = guard.readMissingEntries(nextSeqno, entries);
+            if (entries.isEmpty() && awaitedSeqno != nextSeqno) {
+                awaitedSeqno = nextSeqno;
+                LOGGER.warn("The archive waits for seqno {} from another member's log; start all members", nextSeqno);
+            }
         }
         if (entries.isEmpty()) {
             return false;

@@ -75,7 +75,7 @@ class ArchiveCoverageTest {
     @Test
     void refusalEndsWhenTheLastArchiverIsRemoved() {
         var coverage = new ArchiveCoverage(0, false);
-        coverage.addReport(1, new Report(100, Set.of(2), new RetentionStatus(1, true)));
+        coverage.addReport(1, new Report(100, Set.of(2), new RetentionStatus(1, 500, 0)));
         assertThat(coverage.findWriteRefusal(LAST_ABSENT).orElseThrow()).contains("archive of m2", "log of m1");
 
         GroupStatus afterRemoval = createStatus(2, List.of(0, 1));
@@ -85,8 +85,22 @@ class ArchiveCoverageTest {
         assertThat(coverage.getUnarchivedSeqno()).isEqualTo(Long.MAX_VALUE);
     }
 
+    @Test
+    void outdatedReportOfARestartedMemberStopsNoWrites() {
+        var coverage = new ArchiveCoverage(0, true);
+        var report = new Report(100, Set.of(0), new RetentionStatus(1, 500, 0));
+        coverage.addReport(2, report);
+        assertThat(coverage.findWriteRefusal(ALL_PRESENT)).isPresent();
+
+        coverage.advanceTo(1000);
+        assertThat(coverage.findWriteRefusal(ALL_PRESENT)).isEmpty();
+
+        coverage.addReport(2, report);
+        assertThat(coverage.findWriteRefusal(ALL_PRESENT)).isEmpty();
+    }
+
     private static RetentionStatus createLog(long firstSeqno) {
-        return new RetentionStatus(firstSeqno, false);
+        return new RetentionStatus(firstSeqno, 0, 0);
     }
 
     private static GroupStatus createStatus(int memberCount, List<Integer> runningIds) {

@@ -33,6 +33,7 @@ class ArchiveOutageTest {
     private static final int IMAGE_BYTES = 256 << 10;
     private static final int FLUSH_COUNT = 6;
     private static final String SMALL_INSERT = "INSERT INTO shop.poster VALUES ('')";
+    private static final String GET_LOCK = "SELECT GET_LOCK(UUID(), 0)";
 
     @TempDir
     Path directory;
@@ -70,6 +71,40 @@ class ArchiveOutageTest {
             Files.createDirectory(archive);
             waitUntilWritable(node);
             restoreLastCommit();
+        }
+    }
+
+    @Test
+    void locksStopBeforeTheirEntriesExhaustTheVolume() throws Exception {
+        createCluster(1);
+        try (var _ = createSmallVolume(node);
+                var _ = original) {
+            startAndBackUp();
+            executeSql(node, "CREATE TABLE shop.seat (id INT PRIMARY KEY) AS SELECT 1 AS id");
+            assertRefused(() -> commitImages(node, SMALL_VOLUME_BYTES / 3));
+            try (Connection holder = Operator.openConnection(node)) {
+                assertThat(executeSql(holder, "SELECT GET_LOCK('held', 0)")).containsExactly("1");
+                // This has the effect of hours of locks on the backlog's share of the volume.
+                Path filler = node.getConfig().dataDirectory().resolve("filler");
+                long keptBytes = readStatus(node, "blipdb_log_size_bytes") / 2;
+                SystemCommands.runCommand(
+                        "fallocate", "--length", filler.getParent().toFile().getUsableSpace() - keptBytes, filler);
+                Operator.waitUntil("locks stop", () -> catchThrowable(() -> executeSql(node, GET_LOCK)) != null);
+
+                assertRefused(() -> executeSql(node, GET_LOCK));
+                assertRefused(() -> executeSql(holder, "LOCK TABLES shop.seat WRITE"));
+                executeSql(holder, "BEGIN");
+                assertRefused(() -> executeSql(holder, "SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE"));
+                assertRefused(() -> executeSql(holder, "SELECT id FROM shop.seat FOR UPDATE SKIP LOCKED"));
+                assertThat(executeSql(holder, "SELECT id FROM shop.seat")).containsExactly("1");
+                executeSql(holder, "COMMIT");
+                assertThat(executeSql(holder, "SELECT RELEASE_LOCK('held')")).containsExactly("1");
+                Files.delete(filler);
+            }
+
+            Files.createDirectory(archive);
+            waitUntilWritable(node);
+            assertThat(executeSql(node, "SELECT GET_LOCK('held', 0)")).containsExactly("1");
         }
     }
 

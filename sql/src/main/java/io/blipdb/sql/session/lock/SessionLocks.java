@@ -105,6 +105,7 @@ public final class SessionLocks {
                     "the locks, variables and other state of all sessions would exceed %d MiB"
                             .formatted(SessionMemory.PROCESS_LIMIT_BYTES >> 20));
         }
+        service.getTransactionManager().checkLockAdmission();
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (!tryAcquireLocks(names, attempt)) {
             do {
