@@ -48,7 +48,8 @@ final class GrowthLimiter {
         lateHolderTimer.reset();
         VoterSet current = joint.voterSets().getFirst();
         if (!joint.permitsVoters(next, holderMask)) {
-            lateHolderTimeoutNanos = Math.min(2 * lateHolderTimeoutNanos, context.timeouts().evictionNanos());
+            lateHolderTimeoutNanos =
+                    Math.min(2 * lateHolderTimeoutNanos, context.timeouts().evictionNanos());
             return joint.withVoterSets(List.of(current));
         }
         lateHolderTimeoutNanos = context.timeouts().settleNanos();

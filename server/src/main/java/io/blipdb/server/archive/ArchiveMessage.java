@@ -30,7 +30,9 @@ sealed interface ArchiveMessage {
                 writer.writeByte(REPORT_TYPE)
                         .writeVarint(coveredSeqno)
                         .writeList(archiverIds, id -> writer.writeVarint(id));
-                writer.writeVarint(log.firstSeqno()).writeVarint(log.writeLimitSeqno()).writeVarint(log.lockLimitSeqno());
+                writer.writeVarint(log.firstSeqno())
+                        .writeVarint(log.writeLimitSeqno())
+                        .writeVarint(log.lockLimitSeqno());
             }
             case EntriesRequest(long seqno) -> writer.writeByte(REQUEST_TYPE).writeVarint(seqno);
             case EntriesReply(long seqno, List<LogEntry> entries) ->

@@ -124,7 +124,8 @@ public final class RandomSimulation {
     /** The operator does what the status of a newcomer without a vote advises. */
     private static void liftGrowthLimit(Simulation simulation) {
         SimulatedCluster cluster = simulation.getCluster();
-        simulation.awaitCondition("a sequencer exists", () -> cluster.findSequencer().isPresent());
+        simulation.awaitCondition(
+                "a sequencer exists", () -> cluster.findSequencer().isPresent());
         cluster.changeMembersWithoutLimit(cluster.findSequencer().orElseThrow(), cluster.findConfiguredMembers());
     }
 

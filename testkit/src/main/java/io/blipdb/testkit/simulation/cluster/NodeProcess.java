@@ -122,7 +122,8 @@ public final class NodeProcess {
                 createThread(device, latencyNanos),
                 createThread(device, latencyNanos),
                 node::onLogFailure);
-        SegmentedLog log = SegmentedLog.open(node.getStorage().disk(), context.profile().log(), executors);
+        SegmentedLog log =
+                SegmentedLog.open(node.getStorage().disk(), context.profile().log(), executors);
         if (context.profile().log().retentionBytes() == 0) {
             // As on a full volume, even a member of the view then needs a full copy.
             log.reportFreeSpace(0);
