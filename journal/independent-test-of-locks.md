@@ -9,6 +9,7 @@ Three real nodes and a router ran beside release 0.3.0 and MySQL 8.4. The tester
 | At `READ COMMITTED` two transactions each updated a row, missed the other's update in a locking scan, and both committed. | Four forms of query. MySQL waits or gives 3572, and 0.3.0 fails the second commit. | Fixed, `ReadCommittedGapTest` |
 | A sale or an insert of generated keys that queued behind `LOCK TABLES ... WRITE` or `LOCK=SHARED` got 1213 for the lock that it was then granted. | 305 errors beside 55 table locks, and 144 beside 25 rounds of changes. None afterwards. | Fixed, `TableLockWaiterTest` |
 | A first sale got 1213: it had waited with its increment lock, ran again as an ordinary update, and passed another holder. | 8 in 4,479 transactions; none in 5,487 afterwards | Fixed, `HotCounterTest` |
+| `SKIP LOCKED` omitted free rows, also in 0.3.0: a read that chose a lower row in its second execution kept the first one locked. | Six workers got an empty result beside a row that was free throughout, 243 times for 7,012 jobs, and never on MySQL. A release at the statement's end left 37 for 2,540, and one before the second request none for 4,219. | Fixed, `SkipLockedSnapshotTest` |
 | The holder of an undone sale got 1213 at its commit. | MySQL and 0.3.0 make the other buyer wait. | [Undone](counter-reservations.md) |
 | So did the holder of an undone insert at `SERIALIZABLE`. | The same | [Undone](bug-savepoint-rollback-keeps-insert-locks.md) |
 
@@ -30,8 +31,6 @@ scan each other's rows deadlock in MySQL, and commit in 0.3.0. Certifying all re
 - Two holders that each need the other's units for a second sale: 2 to 16 of about 380, against 19 to 33.
 - Transactions with an undone sale that are replayed twice: 5 of about 2,300.
 - A sale that matched no row, if a refund commits before its transaction writes; and a `SKIP LOCKED` read whose replay at the start of a copy chooses another row.
-
-In about 1 of 700 reads, `SKIP LOCKED` found no row in a queue that other workers emptied and refilled during that statement, beside table locks and DDL. That was not traced.
 
 ## Changed tests
 

@@ -5,6 +5,7 @@ import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockSets;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,12 @@ final class LockReservation implements RowReservation {
     @Override
     public boolean offerKey(byte[] key) {
         Access access = locks.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
-        switch (locks.getAvailability(access)) {
+        Availability availability = locks.getAvailability(access);
+        // If an earlier candidate is granted, a row that was kept meanwhile would be hidden from other readers.
+        if (availability == Availability.HELD && !candidates.isEmpty() && locks.tryReleaseSkippingLock(access)) {
+            availability = Availability.UNKNOWN;
+        }
+        switch (availability) {
             case HELD -> missingCount--;
             case UNAVAILABLE -> {}
             case UNKNOWN -> {

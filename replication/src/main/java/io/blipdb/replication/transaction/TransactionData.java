@@ -365,6 +365,11 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
+    public boolean needsLock(Access lock) {
+        return getTable().needsLock(lock);
+    }
+
+    @Override
     public void certifyRead(Access read) {
         getTable().addAccess(read);
     }

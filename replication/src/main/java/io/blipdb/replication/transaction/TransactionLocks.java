@@ -75,6 +75,9 @@ final class TransactionLocks {
         /** Returns whether an earlier statement has written a key of {@code access}. */
         boolean hasEarlierWrite(Access access);
 
+        /** Returns whether an access of the transaction may rely on the key lock {@code lock}. */
+        boolean needsLock(Access lock);
+
         /** Adds {@code read} to the statement's accesses, for the rest of the transaction. */
         void certifyRead(Access read);
 
@@ -129,6 +132,9 @@ final class TransactionLocks {
      */
     private List<Access> provisionalLocks = List.of();
 
+    /** The locks that SKIP LOCKED was granted during this statement. A later execution may choose other rows. */
+    private final List<Access> skippingLocks = new ArrayList<>();
+
     /** The lock that {@link #acquireUpdateLock} has requested. */
     private @Nullable Access updateLock;
 
@@ -167,6 +173,7 @@ final class TransactionLocks {
         holdsEarlierLocks = settings.hasLockOwner() && settings.getLockOwner().holdsPromisedLocks();
         discardClaims();
         deniedLocks = null;
+        skippingLocks.clear();
         restartAllowed = true;
         hasAwaitedHolders = false;
         holdsOnlyUnconfirmedLocks = false;
@@ -384,6 +391,15 @@ final class TransactionLocks {
         return new RestartStatementException(requestAvailableLocks(keys, maxCount, getStatementSeqno()));
     }
 
+    /** Releases {@code lock} without a wait, if only an earlier execution of this statement has needed it. */
+    boolean tryReleaseSkippingLock(Access lock) {
+        if (statement.needsLock(lock) || !skippingLocks.remove(lock)) {
+            return false;
+        }
+        manager.releaseUnusedLocks(settings.getLockOwner(), List.of(lock));
+        return true;
+    }
+
     /** See {@link UpdateLocks}. A transaction that has passed a queue, or asked before, takes none. */
     void acquireUpdateLock(byte[] key, Access read, boolean isPreemptible) {
         if (!restartAllowed) {
@@ -596,6 +612,11 @@ final class TransactionLocks {
         CompletableFuture<@Nullable Void> answer = manager.requestAvailableLocks(owner, locks, maxCount, sinceSeqno);
         return snapshot.continueAfter(snapshot.recordBarrier(answer), () -> {
             hasBarrier = true;
+            if (sinceSeqno != Long.MAX_VALUE && !settings.ignoresOpenInserts()) {
+                locks.stream()
+                        .filter(lock -> lock.end() == null && holdsLock(lock))
+                        .forEach(skippingLocks::add);
+            }
             Access markerWait = owner.findMarkerWait();
             if (markerWait != null) {
                 // NOWAIT of a locked row fails without that wait.
@@ -1047,6 +1068,11 @@ final class TransactionLocks {
 
         private CompletableFuture<@Nullable Void> completeConfirmation() {
             reservations.checkWrites(statement.listOwnWrites());
+            if (!isExecuting && !skippingLocks.isEmpty()) {
+                skippingLocks.removeIf(statement::needsLock);
+                manager.releaseUnusedLocks(owner, List.copyOf(skippingLocks));
+                skippingLocks.clear();
+            }
             provisionalLocks = List.of();
             holdsOnlyUnconfirmedLocks = false;
             if (promisesReads) {

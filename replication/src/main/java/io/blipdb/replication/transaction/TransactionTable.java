@@ -281,6 +281,16 @@ final class TransactionTable {
         return sortedKeys;
     }
 
+    /** Returns whether an access of the key of {@code lock} may rely on that lock. */
+    boolean needsLock(Access lock) {
+        TableEntry entry = getEntry(lock.key());
+        return Arrays.stream(AccessKind.values())
+                .filter(kind -> lock.kind() == AccessKind.REFERENCE
+                        ? kind == AccessKind.REFERENCE
+                        : kind != AccessKind.READ && kind != AccessKind.SNAPSHOT_READ)
+                .anyMatch(kind -> findAccessIndex(entry, kind) != TableEntry.NO_ACCESS);
+    }
+
     void rollbackTo(int writeCount) {
         while (writes.size() > writeCount) {
             Write write = writes.removeLast();

@@ -96,16 +96,8 @@ final class UndoneInserts {
             return List.of();
         }
         List<Access> locks =
-                unusedLocks.stream().filter(lock -> !isNeeded(lock, table)).toList();
+                unusedLocks.stream().filter(lock -> !table.needsLock(lock)).toList();
         unusedLocks.clear();
         return locks;
-    }
-
-    private static boolean isNeeded(Access lock, TransactionTable table) {
-        TableEntry entry = table.getEntry(lock.key());
-        List<AccessKind> kinds = lock.kind() == AccessKind.REFERENCE
-                ? List.of(AccessKind.REFERENCE)
-                : List.of(AccessKind.WRITE, AccessKind.EXCLUSIVE, AccessKind.SHARED, AccessKind.REFERENCE);
-        return kinds.stream().anyMatch(kind -> table.findAccessIndex(entry, kind) != TableEntry.NO_ACCESS);
     }
 }

@@ -2,6 +2,8 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,23 @@ class SkipLockedSnapshotTest {
                 INSERT INTO event VALUES (1, 10);
                 INSERT INTO seat VALUES (2, 1, 0), (3, 1, 0), (5, 0, 0), (6, 0, 0)""");
         cluster.executeScript(first, "USE d; SET transaction_isolation = 'REPEATABLE-READ'");
+    }
+
+    /** The delays cover the time in which the lower seat commits between two executions of the read. */
+    @Test
+    void readKeepsNoLockOnTheRowThatAnEarlierExecutionChose() {
+        String countFreeSeats = "SELECT COUNT(*) FROM seat WHERE state = 0 FOR UPDATE SKIP LOCKED";
+        for (int delayMicros = 0; delayMicros <= 600; delayMicros += 50) {
+            cluster.executeScript(first, "BEGIN");
+            CompletableFuture<Response> insert = second.submitStatement("INSERT INTO seat VALUES (4, 0, 0)");
+            cluster.runUntil(() -> false, Duration.ofNanos(1000L * delayMicros));
+            cluster.executeScript(first, FIND_SEAT.formatted(""));
+            cluster.awaitResult(insert);
+
+            assertThat(cluster.executeScript(second, countFreeSeats).listKeys()).containsExactly("2");
+
+            cluster.executeScript(first, "ROLLBACK; DELETE FROM seat WHERE id = 4");
+        }
     }
 
     @ParameterizedTest
