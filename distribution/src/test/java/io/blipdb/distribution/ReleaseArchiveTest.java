@@ -18,9 +18,7 @@ class ReleaseArchiveTest {
 
     @BeforeAll
     static void buildArchive(@TempDir Path directory) throws IOException {
-        String output =
-                SystemCommands.runCommand(Path.of(System.getProperty("blipdb.home"), "scripts", "package"), directory);
-        archive = Path.of(output.lines().toList().getLast());
+        archive = ReleaseFiles.buildFile(directory, ".tar.gz");
     }
 
     @Test

@@ -88,6 +88,7 @@ final class Metrics {
                 "cluster_disk_headroom_bytes",
                 "Space for new data in the cluster; at 0, writes that add data fail.",
                 node -> node.getCounter("cluster_disk_headroom_bytes"));
+        addGauge("archive_enabled", "1 if archive_dir is set.", node -> node.isArchiveEnabled() ? 1 : 0);
         addGauge("archived_seqno", "The last seqno that is durable in archive_dir.", Observation::archivedSeqno);
         addGauge(
                 "archive_gap_seqno",

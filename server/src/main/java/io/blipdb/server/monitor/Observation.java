@@ -18,6 +18,7 @@ public record Observation(
         ReplicationStatus replication,
         Topology topology,
         long logSizeBytes,
+        boolean isArchiveEnabled,
         long archivedSeqno,
         long archiveGapSeqno,
         boolean isDraining) {

@@ -176,6 +176,7 @@ public final class Node {
                 replica.getTransactionManager().getStatus(),
                 runtime.getTopology(),
                 runtime.getLogSizeBytes(),
+                archiver.isPresent(),
                 archiver.map(LogArchiver::getArchivedSeqno).orElse(0L),
                 archiver.map(LogArchiver::getLastMissingSeqno).orElse(0L),
                 isDraining);
