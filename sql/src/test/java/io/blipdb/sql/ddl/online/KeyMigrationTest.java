@@ -9,6 +9,7 @@ import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -156,12 +157,46 @@ class KeyMigrationTest {
     }
 
     @Test
+    void waitingTransactionDoesNotBlockALaterStep() throws InterruptedException {
+        createParentAndChild();
+        tables.rewriteToFirstRelease();
+        tables.queueTables();
+        client.execute("SET innodb_lock_wait_timeout = 10; BEGIN; SELECT * FROM child");
+        int changeId = tables.startNextChange().orElseThrow();
+        var insert = CompletableFuture.runAsync(
+                () -> client.execute("INSERT INTO child VALUES (2, 'o''brien'); COMMIT"));
+        assertThatThrownBy(() -> insert.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+        // The pause lets the writer see the outcome of each step.
+        for (var step = OptionalInt.of(changeId); step.isPresent(); step = tables.startNextChange()) {
+            SchemaChanges.finishChange(tables.getTransactions(), step.getAsInt(), new FakeLoadProbe(), () -> {});
+            Thread.sleep(200);
+        }
+        tables.migrateAll();
+
+        insert.join();
+        assertThat(client.query("SELECT id FROM child ORDER BY id")).containsExactly("1", "2");
+    }
+
+    @Test
     void writeTimesOutWhileTheKeysAreRebuilt() {
         createTables("CREATE TABLE t (name VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_bin; INSERT INTO t VALUES ('a')");
         client.execute("SET innodb_lock_wait_timeout = 1");
         tables.startNextChange().orElseThrow();
 
         assertThat(client.getErrorNumber("INSERT INTO t VALUES ('A')")).isEqualTo(1205);
+    }
+
+    @Test
+    void widenedColumnOfAnUnmigratedTableKeepsItsValueInOlderRows() {
+        createTables("""
+                CREATE TABLE t (id INT PRIMARY KEY);
+                INSERT INTO t VALUES (1);
+                ALTER TABLE t ADD name VARCHAR(3) NOT NULL DEFAULT 'EUR'""");
+
+        client.execute("ALTER TABLE t MODIFY name VARCHAR(9) NOT NULL");
+
+        assertThat(client.queryRow("SELECT name FROM t")).isEqualTo("EUR");
     }
 
     @Test

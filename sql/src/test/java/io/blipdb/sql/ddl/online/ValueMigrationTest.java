@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl.online;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.catalog.CatalogCodec;
@@ -196,6 +197,40 @@ class ValueMigrationTest {
         assertThat(queries).allMatch(query -> client.query(query).equals(List.of("1")));
         assertThat(queries)
                 .allMatch(query -> client.queryRow("EXPLAIN " + query).contains("by_"));
+        assertThat(client.queryRow("CHECK TABLE t")).endsWith("OK");
+    }
+
+    @Test
+    void writesBetweenTheBatchesOfARebuildLoseNothing() {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, n INT, note INT, label INT AS (n + 10), KEY by_label (label));
+                SET cte_max_recursion_depth = 20000;
+                INSERT INTO t (id, n) WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 19999)
+                    SELECT n, n FROM s;
+                CREATE TABLE expected (id INT PRIMARY KEY, n INT, note INT) SELECT id, n, note FROM t""");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "n + 10", "n + 20");
+        int verificationId = tables.startNextChange().orElseThrow();
+        assertThat(new SchemaChangeRunner(tables.getTransactions(), verificationId, new FakeLoadProbe()).executeStep())
+                .isFalse();
+
+        tables.startNextChange();
+        int changeId = requireNonNull(tables.getTable("t").getPendingChange()).id();
+        int stepCount = 0;
+        while (new SchemaChangeRunner(tables.getTransactions(), changeId, new FakeLoadProbe()).executeStep()) {
+            stepCount++;
+            for (String name : List.of("t", "expected")) {
+                client.execute("""
+                        UPDATE %1$s SET note = 1 WHERE id %% 1000 = %2$d;
+                        UPDATE %1$s SET n = -n WHERE id %% 1000 = 300 + %2$d;
+                        DELETE FROM %1$s WHERE id %% 1000 = 600 + %2$d;
+                        INSERT INTO %1$s (id, n) VALUES (-%2$d, 1), (20000 + %2$d, 2)""".formatted(name, stepCount));
+            }
+        }
+
+        assertThat(stepCount).isGreaterThan(1);
+        assertThat(tables.getTable("t").getDefinition().rulesVersion()).isEqualTo(RulesVersion.CURRENT);
+        assertThat(client.query("SELECT * FROM t ORDER BY id"))
+                .isEqualTo(client.query("SELECT *, n + 20 FROM expected ORDER BY id"));
         assertThat(client.queryRow("CHECK TABLE t")).endsWith("OK");
     }
 

@@ -79,7 +79,7 @@ public final class MigrationGate {
         Duration timeout = Duration.ofSeconds((Long) Objects.requireNonNull(timeoutSeconds));
         statement.requireWorkerThread();
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (blockingTables.stream().allMatch(this::isUnchanged)) {
+        while (isStillBlocked()) {
             for (Table table : blockingTables) {
                 MigrationFailure failure = OutdatedValues.findFailure(table);
                 if (failure != null) {
@@ -100,15 +100,32 @@ public final class MigrationGate {
         return new TransactionException(TransactionException.Reason.CONFLICT, "A migration has changed the table");
     }
 
-    /** The start of a migration step changes nothing for writers, so only its outcome and other DDL count. */
-    private boolean isUnchanged(Table table) {
+    /**
+     * The start of a migration step changes nothing for writers, so only its outcome and other DDL count. A writer also sleeps
+     * through the steps of release 0.1.0: a second replay would lock rows, and the next step would wait for those locks.
+     */
+    private boolean isStillBlocked() {
+        boolean areUnchanged = true;
+        boolean hasRemainingStep = false;
         try (Transaction snapshot = manager.beginLocalRead()) {
-            byte[] stored = snapshot.getUncertified(table.getDescriptorKey());
-            return stored != null
-                    && Arrays.equals(
-                            encodeState(CatalogCodec.decodeRecord(stored, TableDefinition.class)),
-                            encodeState(table.getDefinition()));
+            for (Table table : blockingTables) {
+                byte[] stored = snapshot.getUncertified(table.getDescriptorKey());
+                if (stored == null) {
+                    return false;
+                }
+                Table current = new Table(CatalogCodec.decodeRecord(stored, TableDefinition.class));
+                if (!Arrays.equals(encodeState(current.getDefinition()), encodeState(table.getDefinition()))) {
+                    if (OutdatedValues.findFailure(current) != null) {
+                        return false;
+                    }
+                    areUnchanged = false;
+                }
+                hasRemainingStep |= OutdatedValues.hasOutdatedKeys(current)
+                        || current.getForeignKeys().stream()
+                                .anyMatch(key -> OutdatedValues.mayHaveOrphans(current, key));
+            }
         }
+        return areUnchanged || hasRemainingStep;
     }
 
     private static byte[] encodeState(TableDefinition definition) {
