@@ -163,8 +163,8 @@ class KeyMigrationTest {
         tables.queueTables();
         client.execute("SET innodb_lock_wait_timeout = 10; BEGIN; SELECT * FROM child");
         int changeId = tables.startNextChange().orElseThrow();
-        var insert = CompletableFuture.runAsync(
-                () -> client.execute("INSERT INTO child VALUES (2, 'o''brien'); COMMIT"));
+        var insert =
+                CompletableFuture.runAsync(() -> client.execute("INSERT INTO child VALUES (2, 'o''brien'); COMMIT"));
         assertThatThrownBy(() -> insert.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
 
         // The pause lets the writer see the outcome of each step.
