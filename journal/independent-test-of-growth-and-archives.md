@@ -9,6 +9,7 @@
 | A restarting member stopped all writes with its outdated report of a full backlog, although the archive had caught up. | `outdatedReportOfARestartedMember...` failed. | A report holds the seqno that must be archived instead of a flag. |
 | Locks filled the pinned log without a bound while writes were refused, until every node would exit. | Two entries per `GET_LOCK` and per `FOR UPDATE` on real processes. | New locks get 1114 at twice the limit. Refusing them with the writes would end leader elections needlessly, and dropping the pin makes a gap. |
 | A compaction that met a full volume stopped the node. | `CompactionExhaustionTest` failed. | RocksDB needs no `resume` for it: the error is soft, and it repeats the compaction. Only our check of its error count stopped the node. |
+| The refusal of writes came and went with the free space, so `accept-gap` could find nothing to accept. | `absentArchiverStops...` failed on busy cores. | Writes resume only at two thirds of the limit. |
 | Archivers waited silently for an absent member that held the only copy of their backlog. | Two archivers after full copies. | A warning. The wait is right. |
 
 A failed write of the binary log never stopped the node; `LogCopy` discards the files. A memtable flush or MANIFEST write that fails still does.
@@ -19,8 +20,10 @@ A failed write of the binary log never stopped the node; `LogCopy` discards the 
 - Two of five volumes restored to before the growth, and three of nine to after a confirmation, each with a reboot of all: none served early. A reboot of all with two empty disks, during an addition, resumed. None of 6,850 acknowledged rows was lost.
 - With one of two archivers down, 160 MiB were written beside a 512 MiB volume without an error, and the logs stayed at 11 MiB. After both archives failed and both archivers took full copies, a restore had all 5,021 acknowledged rows.
 - Seven commands refused a URL or `-` as a path, and created nothing.
+- During a partition, the cut-off archiver refused `accept-gap`, the majority accepted it, and the gap was reported afterwards.
+- A single founder that 0.3.0 had grown to three was restored after the upgrade, with a file that lists all three. It exited with a message and served nothing.
 
-Not run: `accept-gap` during a partition, a rollback of a cluster that a real 0.3.0 had grown, and retention for members on a small volume. By the code, a cut-off node accepts a gap only for itself until the partition ends.
+Not run: retention for members on a small volume, and the history check with the changed `forceFullCopy`. Seeds 1 to 2,000 pass.
 
 ## Promises
 

@@ -12,6 +12,7 @@ final class RetentionPolicy {
     private long backlogSeqno = Long.MAX_VALUE;
     private long memberSeqno = Long.MAX_VALUE;
     private long unarchivedSeqno = Long.MAX_VALUE;
+    private long writeLimitSeqno;
 
     RetentionPolicy(long retentionBytes) {
         this.retentionBytes = retentionBytes;
@@ -48,11 +49,18 @@ final class RetentionPolicy {
         return segments.get(index).firstSeqno();
     }
 
+    /** Compactions make the free space fluctuate, so stopped writes resume only at two thirds of the limit. */
+    long updateWriteLimitSeqno(List<Segment> segments) {
+        writeLimitSeqno = Math.clamp(
+                writeLimitSeqno, findBacklogLimitSeqno(segments, 1), findBacklogLimitSeqno(segments, 2.0 / 3));
+        return writeLimitSeqno;
+    }
+
     /**
      * Returns the lowest seqno at which a backlog may start to stay within {@code factor} times its limits. It omits the
      * first and the last segment of the backlog, which a current archive may also lack in part.
      */
-    long findBacklogLimitSeqno(List<Segment> segments, int factor) {
+    long findBacklogLimitSeqno(List<Segment> segments, double factor) {
         int lastIndex = segments.size() - 1;
         long sizeBytes = 0;
         for (int index = lastIndex - 1; index > 0; index--) {

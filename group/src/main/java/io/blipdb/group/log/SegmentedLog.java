@@ -230,7 +230,7 @@ public final class SegmentedLog implements Log, Closeable {
         checkedSegments = List.of();
         List<Segment> segments = writer.getSegments();
         return new RetentionStatus(
-                firstSeqno, retention.findBacklogLimitSeqno(segments, 1), retention.findBacklogLimitSeqno(segments, 2));
+                firstSeqno, retention.updateWriteLimitSeqno(segments), retention.findBacklogLimitSeqno(segments, 2));
     }
 
     /** Returns the disk space of the segments in use. Any thread may call it. */

@@ -246,6 +246,12 @@ class SegmentedLogTest {
 
         assertThat(fixture.log.getFirstSeqno()).isBetween(2L, 300L);
         assertThat(fixture.log.retainUnarchived(300).writeLimitSeqno()).isBetween(301L, 900L);
+
+        long limitSeqno = fixture.log.retainUnarchived(300).writeLimitSeqno();
+        fixture.log.reportFreeSpace(fixture.log.getSizeBytes());
+        assertThat(fixture.log.retainUnarchived(300).writeLimitSeqno()).isEqualTo(limitSeqno);
+        fixture.log.reportFreeSpace(8 * fixture.log.getSizeBytes());
+        assertThat(fixture.log.retainUnarchived(300).writeLimitSeqno()).isZero();
     }
 
     @Test
