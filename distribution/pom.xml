@@ -8,6 +8,10 @@
   </parent>
   <artifactId>blipdb-distribution</artifactId>
   <description>Command-line entry point and release archive.</description>
+  <properties>
+    <!-- The S3 client and the encryption library, which the launcher gives to `blipdb backup` alone. -->
+    <blipdb.backupGroupIds>software.amazon,org.reactivestreams,com.google.crypto.tink,com.google.protobuf,com.google.code.gson</blipdb.backupGroupIds>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.blipdb</groupId>
@@ -33,7 +37,20 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeGroupIds>${blipdb.backupGroupIds}</excludeGroupIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>backup-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeGroupIds>${blipdb.backupGroupIds}</includeGroupIds>
+              <outputDirectory>${project.build.directory}/lib/backup</outputDirectory>
             </configuration>
           </execution>
         </executions>

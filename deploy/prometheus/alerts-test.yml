@@ -244,3 +244,18 @@ tests:
           - {value: 1, labels: '{alertname="BlipDBRouterDown", severity="critical", cluster="a", job="blipdb-router", instance="app1"}'}
           - {value: 1, labels: '{alertname="BlipDBRouterWithoutNode", severity="critical", cluster="a", job="blipdb-router", instance="app2"}'}
           - {value: 1, labels: '{alertname="BlipDBRouterWithoutNode", severity="critical", cluster="a", job="blipdb-router", instance="app4"}'}
+
+  - name: a backup is overdue 36 hours after the last one on any node
+    interval: 1m
+    input_series:
+      - {series: 'blipdb_last_backup_timestamp_seconds{cluster="a", job="blipdb", instance="db1"}', values: 60x2300}
+      - {series: 'blipdb_last_backup_timestamp_seconds{cluster="a", job="blipdb", instance="db2"}', values: 3600x2300}
+      - {series: 'blipdb_last_backup_timestamp_seconds{cluster="b", job="blipdb", instance="db3"}', values: 0x2300}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 36h30m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 37h30m
+        exp_samples:
+          - {value: 1, labels: '{alertname="BlipDBBackupOverdue", severity="warning", cluster="a"}'}

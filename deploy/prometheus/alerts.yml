@@ -120,6 +120,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log archive of {{ $labels.instance }} has a new gap. Take a backup."
+      # Fires only for a cluster that has had a backup.
+      - alert: BlipDBBackupOverdue
+        expr: time() - max by (cluster) (blipdb_last_backup_timestamp_seconds > 0) > 36 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup of the cluster has succeeded for 36 hours."
 
   - name: blipdb-routers
     rules:

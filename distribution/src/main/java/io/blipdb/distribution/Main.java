@@ -1,6 +1,8 @@
 package io.blipdb.distribution;
 
 import com.google.common.base.Throwables;
+import io.blipdb.server.backup.BackupLocation;
+import io.blipdb.server.backup.BackupLocation.S3Prefix;
 import io.blipdb.server.command.BackupCommand;
 import io.blipdb.server.command.CertificateCommand;
 import io.blipdb.server.command.ClusterCommand;
@@ -17,6 +19,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -54,19 +57,23 @@ public final class Main {
             ToolCommands.addSubcommands(rootCommand);
         }
         return rootCommand
-                .registerConverter(Path.class, Main::convertPath)
+                .registerConverter(Path.class, createConverter(LocalPaths::parsePath))
+                .registerConverter(BackupLocation.class, createConverter(BackupLocation::parseLocation))
+                .registerConverter(S3Prefix.class, createConverter(S3Prefix::parseUrl))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine))
                 .execute(arguments);
     }
 
-    private static Path convertPath(String text) {
-        try {
-            return LocalPaths.parsePath(text);
-        } catch (IllegalArgumentException e) {
-            throw new CommandLine.TypeConversionException(e.getMessage());
-        }
+    private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        };
     }
 
     /** Prints one line for bad input and I/O failures, and a stack trace only for a defect. */

@@ -88,8 +88,9 @@ class ArchitectureTest {
                 .that()
                 .resideInAPackage("io.blipdb.server..")
                 // The lock and the witness are void after a reboot, and the archive syncs the records that it appends.
+                // A restore syncs the files of a download after it has verified them.
                 .and()
-                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|RecordWriter)")
+                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|RecordWriter|BackupFiles)")
                 .should()
                 .callCodeUnitWhere(target(HasName.AndFullName.Predicates.fullNameMatching(FILE_WRITE_PATTERN)))
                 .because("DurableFiles writes atomically and syncs")

@@ -12,9 +12,16 @@ class PathArgumentTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "backup create s3://backups/monday",
-                "backup create -",
-                "backup create operator@vault:/backups/monday",
+                "backup create --config blipdb.toml gs://backups/monday",
+                "backup create --config blipdb.toml s3://backups",
+                "backup create --config blipdb.toml s3://backups/../monday",
+                "backup create --config blipdb.toml s3:/backups/monday",
+                "backup create --config blipdb.toml -",
+                "backup create --config blipdb.toml operator@vault:/backups/monday",
+                "backup prune-archive --config blipdb.toml s3://backups/monday",
+                "backup restore --config blipdb.toml monday --until-seqno 1 --archive s3://backups/archive",
+                "backup verify https://backups/monday",
+                "backup list monday",
                 "backup restore monday --until-seqno 1 --archive gs://archive",
                 "node start --config https://config/blipdb.toml",
                 "router start --config -"

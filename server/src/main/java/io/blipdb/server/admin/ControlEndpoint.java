@@ -6,6 +6,7 @@ import com.google.common.io.ByteStreams;
 import com.google.common.net.HttpHeaders;
 import com.sun.net.httpserver.HttpExchange;
 import io.blipdb.server.archive.BacklogGuard;
+import io.blipdb.server.backup.LastBackupTime;
 import io.blipdb.server.config.SecretFiles;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -35,14 +36,20 @@ public final class ControlEndpoint {
 
     private final NodeControl control;
     private final BacklogGuard backlogGuard;
+    private final LastBackupTime lastBackupTime;
     private final byte[] expectedAuthorization;
 
     public ControlEndpoint(NodeControl control, BacklogGuard backlogGuard, Path dataDirectory) throws IOException {
         this.control = control;
         this.backlogGuard = backlogGuard;
+        lastBackupTime = new LastBackupTime(dataDirectory);
         String token = SecretFiles.generateSecret();
         SecretFiles.writeSecret(dataDirectory.resolve(TOKEN_FILE_NAME), token);
         expectedAuthorization = ("Bearer " + token).getBytes(UTF_8);
+    }
+
+    LastBackupTime getLastBackupTime() {
+        return lastBackupTime;
     }
 
     Response handleRequest(HttpExchange exchange) throws IOException {

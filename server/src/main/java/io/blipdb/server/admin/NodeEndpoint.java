@@ -9,6 +9,10 @@ import java.io.IOException;
 
 /** The admin port of a node. Outside {@code /control/}, it changes nothing and exposes no row data. */
 public record NodeEndpoint(NodeMonitor monitor, ControlEndpoint control) implements AdminServer.Endpoint {
+    public NodeEndpoint {
+        control.getLastBackupTime().registerMetric(monitor.getMetrics());
+    }
+
     @Override
     public Response handleRequest(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();

@@ -1,13 +1,22 @@
 package io.blipdb.server.command;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.blipdb.group.format.ResumePoint;
+import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.archive.ArchivePruner;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
 import io.blipdb.server.archive.BackupHistory;
+import io.blipdb.server.backup.BackupLocation;
+import io.blipdb.server.backup.BackupLocation.Directory;
+import io.blipdb.server.backup.BackupLocation.S3Prefix;
+import io.blipdb.server.backup.LastBackupTime;
+import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import io.blipdb.server.node.OfflineRecovery.Restoration;
+import io.blipdb.storage.rocks.Backups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,21 +33,34 @@ import picocli.CommandLine.Parameters;
 /** {@code blipdb backup}. */
 @Command(name = "backup", description = "Back up a running cluster, or restore a backup into a new one.")
 public final class BackupCommand {
+    private static final String NAME_DESCRIPTION = "The backup in S3, from `backup list`; by default the newest.";
+
     @Command(
             name = "create",
             description = "Write a consistent copy of every acknowledged commit while the node keeps serving.")
     void createBackup(
             @Mixin ConfigOption configOption,
-            @Parameters(paramLabel = "DIR", description = "The directory that the node's process creates.")
-                    Path directory)
+            @Mixin PassphraseOption passphrase,
+            @Option(names = "--full", description = "Share no object with earlier backups in S3.") boolean isFull,
+            @Parameters(
+                            paramLabel = "LOCATION",
+                            description = "The directory that the node's process creates, or s3://BUCKET/PREFIX.")
+                    BackupLocation location)
             throws IOException {
-        long seqno = configOption.connectToNode().createBackup(directory);
-        if (Files.notExists(directory)) {
-            throw new IOException(
-                    "the node wrote to its own " + directory
-                            + ", which is not the one that this command sees, as with the private /tmp of a systemd unit; choose another directory");
+        NodeConfig config = configOption.readConfig();
+        var node = new ControlClient(config);
+        switch (location) {
+            case Directory(Path directory) -> {
+                checkNoS3Options(passphrase, null);
+                writeDirectory(node, directory);
+            }
+            case S3Prefix prefix -> {
+                OfflineRecovery.checkUser(config);
+                new S3Backups(passphrase.openOrInitializeCatalog(prefix))
+                        .createBackup(node, config.dataDirectory(), isFull);
+            }
         }
-        System.out.printf("Wrote a backup at seqno %d to %s.%n", seqno, directory);
+        new LastBackupTime(config.dataDirectory()).recordSuccess();
     }
 
     @Command(
@@ -46,25 +68,64 @@ public final class BackupCommand {
             description = "Fill the empty data directory of one stopped node, as the origin of a new cluster.")
     void restoreBackup(
             @Mixin ConfigOption configOption,
+            @Mixin PassphraseOption passphrase,
+            @Option(names = "--name", paramLabel = "NAME", description = NAME_DESCRIPTION) @Nullable String name,
             @ArgGroup(exclusive = false) @Nullable ArchiveOptions options,
-            @Parameters(paramLabel = "DIR", description = "The backup.") Path directory)
+            @Parameters(paramLabel = "LOCATION", description = "A directory, or s3://BUCKET/PREFIX.")
+                    BackupLocation location)
             throws IOException {
         NodeConfig config = configOption.readConfig();
-        Restoration restoration;
-        if (options == null) {
-            restoration = OfflineRecovery.restoreBackup(config, directory);
-            System.out.printf("Restored the backup at seqno %d.%n", restoration.seqno());
-        } else {
-            restoration = restoreFromArchive(config, directory, options);
+        switch (location) {
+            case Directory(Path directory) -> {
+                checkNoS3Options(passphrase, name);
+                restoreDirectory(config, directory, options);
+            }
+            case S3Prefix prefix -> {
+                var backups = new S3Backups(passphrase.openCatalog(prefix));
+                OfflineRecovery.prepareRestore(config);
+                try (var transfer = new TransferDirectory(config.dataDirectory())) {
+                    backups.downloadBackup(name, transfer.getBackupPath());
+                    restoreDirectory(config, transfer.getBackupPath(), options);
+                }
+            }
         }
-        if (restoration.foreignAccountCount() > 0) {
-            System.out.printf(
-                    "The passwords of %d accounts are encrypted with another key than %s. Before the start, copy the"
-                            + " encryption.key of the backup's cluster to every member. Otherwise each of these accounts"
-                            + " needs one login with TLS or with the server's RSA key.%n",
-                    restoration.foreignAccountCount(), config.getCredentials().getEncryptionKeyFile());
+    }
+
+    @Command(name = "verify", description = "Read a whole backup, and fail if any part is missing or damaged.")
+    void verifyBackup(
+            @Mixin PassphraseOption passphrase,
+            @Option(names = "--name", paramLabel = "NAME", description = NAME_DESCRIPTION) @Nullable String name,
+            @Parameters(paramLabel = "LOCATION", description = "A directory, or s3://BUCKET/PREFIX.")
+                    BackupLocation location)
+            throws IOException {
+        switch (location) {
+            case Directory(Path directory) -> {
+                checkNoS3Options(passphrase, name);
+                System.out.printf(
+                        "The backup %s at seqno %d is intact.%n", directory, Backups.readVerifiedSeqno(directory));
+            }
+            case S3Prefix prefix -> new S3Backups(passphrase.openCatalog(prefix)).verifyBackup(name);
         }
-        NodeCommand.printStartInstructions(config);
+    }
+
+    @Command(name = "list", description = "List the backups in S3.")
+    void listBackups(@Mixin PassphraseOption passphrase, @Parameters(paramLabel = "s3://BUCKET/PREFIX") S3Prefix prefix)
+            throws IOException {
+        new S3Backups(passphrase.openCatalog(prefix)).listBackups();
+    }
+
+    @Command(name = "prune", description = "Delete old backups in S3, and the objects that no other backup needs.")
+    void pruneBackups(
+            @Mixin PassphraseOption passphrase,
+            @Option(
+                            names = "--keep",
+                            required = true,
+                            paramLabel = "COUNT",
+                            description = "How many complete backups remain.")
+                    int keepCount,
+            @Parameters(paramLabel = "s3://BUCKET/PREFIX") S3Prefix prefix)
+            throws IOException {
+        new S3Backups(passphrase.openCatalog(prefix)).pruneBackups(keepCount);
     }
 
     @Command(
@@ -94,6 +155,40 @@ public final class BackupCommand {
         System.out.printf(
                 "Writes resume, and the archive may lack commits through seqno %d. Take a new backup.%n",
                 configOption.connectToNode().acceptArchiveGap());
+    }
+
+    private static void checkNoS3Options(PassphraseOption passphrase, @Nullable String name) {
+        passphrase.checkAbsent();
+        checkArgument(name == null, "--name needs an s3:// location; a directory is one backup");
+    }
+
+    private static void writeDirectory(ControlClient node, Path directory) throws IOException {
+        long seqno = node.createBackup(directory);
+        if (Files.notExists(directory)) {
+            throw new IOException(
+                    "the node wrote to its own " + directory
+                            + ", which is not the one that this command sees, as with the private /tmp of a systemd unit; choose another directory");
+        }
+        System.out.printf("Wrote a backup at seqno %d to %s.%n", seqno, directory);
+    }
+
+    private static void restoreDirectory(NodeConfig config, Path directory, @Nullable ArchiveOptions options)
+            throws IOException {
+        Restoration restoration;
+        if (options == null) {
+            restoration = OfflineRecovery.restoreBackup(config, directory);
+            System.out.printf("Restored the backup at seqno %d.%n", restoration.seqno());
+        } else {
+            restoration = restoreFromArchive(config, directory, options);
+        }
+        if (restoration.foreignAccountCount() > 0) {
+            System.out.printf(
+                    "The passwords of %d accounts are encrypted with another key than %s. Before the start, copy the"
+                            + " encryption.key of the backup's cluster to every member. Otherwise each of these accounts"
+                            + " needs one login with TLS or with the server's RSA key.%n",
+                    restoration.foreignAccountCount(), config.getCredentials().getEncryptionKeyFile());
+        }
+        NodeCommand.printStartInstructions(config);
     }
 
     private static Restoration restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)

@@ -15,6 +15,7 @@ import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.node.ReplicaOptions;
+import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
@@ -119,7 +120,9 @@ final class DataLayers implements Closeable {
     /** Fills the empty store from a backup and returns its seqno. */
     @CanIgnoreReturnValue
     long restoreStore(Path backupDirectory) {
-        return RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
+        return TransferDirectory.containsBackup(config.dataDirectory(), backupDirectory)
+                ? RocksStore.adoptCheckpoint(backupDirectory, storeDirectory)
+                : RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
     }
 
     /** Deletes what a failed restore has written. The group and the store must be closed. */

@@ -63,6 +63,21 @@ public final class OfflineRecovery {
         }
     }
 
+    /**
+     * Throws unless the node is stopped and its data directory is empty or holds an interrupted restore, which this
+     * deletes. The node does not start until a restore has ended.
+     */
+    public static void prepareRestore(NodeConfig config) throws IOException {
+        var marker = new RestoreMarker(config.dataDirectory());
+        try (DataLayers layers = openLayers(config)) {
+            if (marker.exists()) {
+                layers.deleteData();
+            }
+            layers.checkEmpty();
+            marker.create();
+        }
+    }
+
     /** Fills the node's empty data directory from a backup. */
     public static Restoration restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
         long foreignAccountCount = restoreData(config, layers -> layers.restoreStore(backupDirectory));
@@ -115,13 +130,7 @@ public final class OfflineRecovery {
         var vault = new CredentialVault(new SecretCipher(config.getCredentials().readEncryptionKey()));
         long foreignAccountCount;
         var marker = new RestoreMarker(config.dataDirectory());
-        try (DataLayers layers = openLayers(config)) {
-            if (marker.exists()) {
-                layers.deleteData();
-            }
-            layers.checkEmpty();
-            marker.create();
-        }
+        prepareRestore(config);
         try {
             try (DataLayers layers = openLayers(config)) {
                 loader.loadData(layers);
@@ -153,13 +162,17 @@ public final class OfflineRecovery {
     }
 
     /** Refuses root unless the node runs as root, because the node could not open the files that root creates. */
-    private static DataLayers openLayers(NodeConfig config) throws IOException {
+    public static void checkUser(NodeConfig config) throws IOException {
         String owner = Files.getOwner(config.getCredentials().getKeyFile()).getName();
         checkArgument(
                 owner.equals("root") || !"root".equals(System.getProperty("user.name")),
                 "the files of %s belong to the user %s; run this command as that user",
                 config.local().name(),
                 owner);
+    }
+
+    private static DataLayers openLayers(NodeConfig config) throws IOException {
+        checkUser(config);
         return new DataLayers(config);
     }
 

@@ -49,6 +49,11 @@ public final class Backups {
         return contents;
     }
 
+    /** Returns the seqno of {@code backup}, or throws unless it is complete and undamaged. */
+    public static long readVerifiedSeqno(Path backup) {
+        return verifyBackup(backup).recoveryPoint().seqno();
+    }
+
     /** Returns the recovery point of {@code backup}, without verifying its other data. */
     public static RecoveryPoint readRecoveryPoint(Path backup) {
         return readContents(backup, false).recoveryPoint();

@@ -25,6 +25,12 @@ final class Checkpoints {
     /** {@code files} are those that RocksDB reads, in name order. */
     record Contents(RecoveryPoint recoveryPoint, List<Path> files) {}
 
+    /** Creates {@code target} with the content of {@code source}, and returns it. */
+    @FunctionalInterface
+    interface FileTransfer {
+        Path transferFile(Path source, Path target) throws IOException;
+    }
+
     private Checkpoints() {}
 
     static RecoveryPoint createCheckpoint(RocksDB rocks, Path target) throws RocksDBException {
@@ -82,11 +88,12 @@ final class Checkpoints {
         }
     }
 
-    private static void linkOrCopy(Path source, Path target) throws IOException {
+    @CanIgnoreReturnValue
+    static Path linkOrCopy(Path source, Path target) throws IOException {
         try {
-            Files.createLink(target, source);
+            return Files.createLink(target, source);
         } catch (FileSystemException crossDeviceLink) {
-            Files.copy(source, target);
+            return Files.copy(source, target);
         }
     }
 }

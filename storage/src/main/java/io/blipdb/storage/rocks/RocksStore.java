@@ -73,13 +73,22 @@ public final class RocksStore implements Store {
     /** Verifies {@code backup}, copies it into {@code directory}, which must hold no store, and returns its seqno. */
     @CanIgnoreReturnValue
     public static long restoreCheckpoint(Path backup, Path directory) {
+        return installBackup(backup, directory, (source, target) -> Files.copy(source, target));
+    }
+
+    /** Like {@link #restoreCheckpoint}, but needs no second copy of {@code backup}, which must be deleted afterwards. */
+    public static long adoptCheckpoint(Path backup, Path directory) {
+        return installBackup(backup, directory, Checkpoints::linkOrCopy);
+    }
+
+    private static long installBackup(Path backup, Path directory, Checkpoints.FileTransfer transfer) {
         Checkpoints.Contents contents = Backups.verifyBackup(backup);
         var target = new StoreDirectory(directory);
         checkArgument(target.recoverLatestGeneration().isEmpty(), "%s already holds a store", directory);
         Path staging = target.prepareStagingDirectory();
         Directories.createDirectories(staging);
         for (Path file : contents.files()) {
-            Directories.executeUnchecked(() -> Files.copy(file, staging.resolve(file.getFileName())));
+            Directories.executeUnchecked(() -> transfer.transferFile(file, staging.resolve(file.getFileName())));
         }
         target.addGeneration(staging);
         return contents.recoveryPoint().seqno();

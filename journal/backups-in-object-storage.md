@@ -1,0 +1,55 @@
+# Backups in object storage
+
+## Problem
+
+A backup was a directory on the node's machine, in plain text, and each one had the size of the store. An operator had to copy, encrypt and expire it with other tools.
+
+## Decisions
+
+**The command uploads, not the node.** The node writes its usual verified backup, as hard links within the data directory. So the node never holds the passphrase or the credentials,
+and the SDK and Tink (34 jars, 14 MB) stay off the class path of nodes and routers. The command opens the files and deletes them at once, so a kill during the upload pins no disk space.
+
+**Chunks of 8 MiB, each one object.** Multipart uploads would leave invisible parts after a kill, and need a streaming cipher that can restart for a retry. A chunk in memory is encrypted,
+retried and authenticated whole.
+
+**Reuse goes by SHA-256, not by file name.** Each store numbers its files from 1, and a full copy starts a new store. The price is one more read of the backup.
+
+**No lock between `create` and `prune`.** The options, of which only the last was built:
+
+| Option | Why not |
+|---|---|
+| Objects named by their content, and lock objects that expire | A `prune` that pauses beyond its lock deletes an object that a later backup has written again. S3 has no portable fencing of deletions. |
+| Locks that never expire | Each killed command stops all backups until an operator acts. |
+| Keys that are never reused, and the manifest written first | Chosen. |
+
+The argument has three parts. A chunk is written after a manifest that names it, and `prune` lists chunks before manifests. A backup that reuses chunks checks, after writing its own manifest,
+that their source still exists, and otherwise starts again; so from its creation on, some manifest names each needed chunk. A backup's name sorts after its sources', so a paged listing that misses a deleted
+source sees the successor, and a manifest that vanishes between the listing and its read ends the run. `BackupStorageTest` runs another client before each request of each command.
+
+The clock decides one thing: when an incomplete backup that later ones have superseded is deleted. If it still runs then, it fails.
+
+**ETags in the completion object.** Without them, every later backup would reuse an object that was overwritten with the same size, and `prune` would delete the last good backup.
+Damage that the server does not notice shows only in `verify`; `create --full` is the remedy.
+
+**No default to an older backup.** A missing completion object looks like an interrupted upload. Taking the previous backup would silently lose a day, so `restore` asks for `--name`.
+
+## What was wrong at first
+
+The uploader checked for its manifest after writing the completion object. The interleaving test showed that a complete backup, which another client had then superseded and pruned, was reported as failed. The check now comes first.
+
+A truncated listing failed as an XML error, which the SDK does not retry by default.
+A listing without a declared length that is cut off right after its headers parses as an empty one, for which `prune` would delete every chunk. A listing now counts only if its last page says that it is the last.
+
+## Measurements
+
+One run each from the release archive, on a store of 1,049 MB of random values. The node, SeaweedFS and the command shared three cores of a machine with a load average of 60 to 100, so the times are upper bounds.
+
+| Command | Wall time | CPU time | Peak RSS | Uploaded |
+|---|---|---|---|---|
+| First `create` | 31.1 s | 44.4 s | 1,113 MiB | All |
+| `create`, no writes since | 6.2 s | 10.7 s | 767 MiB | 6,920 bytes |
+| `create --full` with `-Xmx256m` | 19.5 s | 37.5 s | 418 MiB | All |
+| `verify` | 12.3 s | 29.8 s | 920 MiB | |
+| `restore` | 12.0 s | 28.6 s | 1,033 MiB | |
+
+The command is bound by CPU here, and was not profiled. The share of a link's or disk's rate that it reaches, and its effect on the on-sale's latency, were not measured.

@@ -1,0 +1,211 @@
+package io.blipdb.server.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.ByteStreams;
+import io.blipdb.server.backup.BackupLocation.S3Prefix;
+import io.blipdb.storage.Directories.FileOperation;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** An {@link ObjectStore} in S3. It contacts its endpoint alone, and never an instance metadata service. */
+public final class S3ObjectStore implements ObjectStore {
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
+    /** Bounds a stalled upload, to which the socket's read timeout does not apply. */
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(5);
+
+    /** The size of the manifest of a 10 TB store. */
+    private static final int MAX_OBJECT_BYTES = 128 << 20;
+
+    private final S3Prefix location;
+    private final S3Client client;
+
+    /** Takes the endpoint, region and credentials from AWS's variables in {@code environment}. */
+    public S3ObjectStore(S3Prefix location, Map<String, String> environment) {
+        this.location = location;
+        S3ClientBuilder builder = S3Client.builder()
+                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .defaultsMode(DefaultsMode.STANDARD)
+                .credentialsProvider(StaticCredentialsProvider.create(readCredentials(environment)))
+                .region(findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION")
+                        .map(Region::of)
+                        .orElse(Region.US_EAST_1))
+                // Many S3 servers lack checksum trailers. Content-MD5 protects uploads, and decryption downloads.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+                .overrideConfiguration(overrides -> overrides
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .circuitBreakerEnabled(false)
+                                // The SDK reports a connection that closes within a listing as an XML error.
+                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                                .build()));
+        findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL").ifPresent(url -> {
+            checkArgument(url.matches("https?://.+"), "expected an HTTP or HTTPS URL as the endpoint, got '%s'", url);
+            builder.endpointOverride(URI.create(url)).forcePathStyle(true);
+        });
+        client = builder.build();
+    }
+
+    @Override
+    public void writeObject(String key, byte[] content) throws IOException {
+        var _ = executeRequest(
+                "write", key, () -> client.putObject(prepareWrite(key, content).build(), wrapBody(content)));
+    }
+
+    @Override
+    public void writeObjectIfAbsent(String key, byte[] content) throws IOException {
+        var _ = executeRequest("write", key, () -> {
+            try {
+                client.putObject(prepareWrite(key, content).ifNoneMatch("*").build(), wrapBody(content));
+            } catch (S3Exception failure) {
+                if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+                    throw failure;
+                }
+            }
+            return key;
+        });
+    }
+
+    @Override
+    public Optional<byte[]> readObject(String key) throws IOException {
+        return executeRequest("read", key, () -> {
+            try {
+                return Optional.of(client.getObject(
+                        request -> request.bucket(location.bucket()).key(resolveKey(key)), S3ObjectStore::readBody));
+            } catch (NoSuchKeyException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public NavigableMap<String, Metadata> listObjects(String keyPrefix) throws IOException {
+        return executeRequest("list", keyPrefix, () -> {
+            NavigableMap<String, Metadata> objects = new TreeMap<>();
+            boolean isComplete = false;
+            for (ListObjectsV2Response page : client.listObjectsV2Paginator(
+                    request -> request.bucket(location.bucket()).prefix(resolveKey(keyPrefix)))) {
+                for (S3Object object : page.contents()) {
+                    objects.put(
+                            object.key().substring(resolveKey("").length()),
+                            new Metadata(object.size(), object.eTag()));
+                }
+                // The SDK takes a response without a body for an empty last page.
+                isComplete = Objects.equals(page.isTruncated(), false);
+            }
+            if (!isComplete) {
+                throw new IOException("the listing of %s/%s is incomplete".formatted(location, keyPrefix));
+            }
+            return objects;
+        });
+    }
+
+    @Override
+    public void deleteObject(String key) throws IOException {
+        var _ = executeRequest(
+                "delete",
+                key,
+                () -> client.deleteObject(
+                        request -> request.bucket(location.bucket()).key(resolveKey(key))));
+    }
+
+    @Override
+    public String toString() {
+        return location.toString();
+    }
+
+    private String resolveKey(String key) {
+        return location.prefix() + "/" + key;
+    }
+
+    private PutObjectRequest.Builder prepareWrite(String key, byte[] content) {
+        return PutObjectRequest.builder()
+                .bucket(location.bucket())
+                .key(resolveKey(key))
+                .contentMD5(Md5Utils.md5AsBase64(content));
+    }
+
+    private static RequestBody wrapBody(byte[] content) {
+        return RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    }
+
+    /** A longer object than {@link #MAX_OBJECT_BYTES} is truncated, and so fails authentication. */
+    private static byte[] readBody(GetObjectResponse response, InputStream body) {
+        byte[] content = new byte[(int) Math.min(Objects.requireNonNull(response.contentLength()), MAX_OBJECT_BYTES)];
+        try {
+            ByteStreams.readFully(body, content);
+        } catch (IOException failure) {
+            throw RetryableException.create("the response is incomplete: " + failure.getMessage(), failure);
+        }
+        return content;
+    }
+
+    private <T> T executeRequest(String verb, String key, FileOperation<T> request) throws IOException {
+        try {
+            return request.execute();
+        } catch (SdkException | UncheckedIOException failure) {
+            throw new IOException("cannot %s %s/%s: %s".formatted(verb, location, key, failure.getMessage()), failure);
+        }
+    }
+
+    private static AwsCredentials readCredentials(Map<String, String> environment) {
+        String keyId = getVariable(environment, "AWS_ACCESS_KEY_ID");
+        String secretKey = getVariable(environment, "AWS_SECRET_ACCESS_KEY");
+        return findVariable(environment, "AWS_SESSION_TOKEN")
+                .<AwsCredentials>map(token -> AwsSessionCredentials.create(keyId, secretKey, token))
+                .orElseGet(() -> AwsBasicCredentials.create(keyId, secretKey));
+    }
+
+    private static String getVariable(Map<String, String> environment, String name) {
+        return findVariable(environment, name)
+                .orElseThrow(() -> new IllegalArgumentException("S3 needs the environment variable " + name));
+    }
+
+    private static Optional<String> findVariable(Map<String, String> environment, String... names) {
+        return Stream.of(names)
+                .map(name -> environment.getOrDefault(name, ""))
+                .filter(value -> !value.isBlank())
+                .findFirst();
+    }
+}

@@ -1,0 +1,63 @@
+package io.blipdb.server.backup;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** One client's view of objects in memory. Each listed key takes a request of its own, as with pages of one key. */
+record MemoryObjectStore(ConcurrentSkipListMap<String, byte[]> objects, RequestListener listener)
+        implements ObjectStore {
+    /** Runs before each request, and may fail it. */
+    interface RequestListener {
+        void handleRequest() throws IOException;
+    }
+
+    @Override
+    public void writeObject(String key, byte[] content) throws IOException {
+        listener.handleRequest();
+        objects.put(key, content);
+    }
+
+    @Override
+    public void writeObjectIfAbsent(String key, byte[] content) throws IOException {
+        listener.handleRequest();
+        objects.putIfAbsent(key, content);
+    }
+
+    @Override
+    public Optional<byte[]> readObject(String key) throws IOException {
+        listener.handleRequest();
+        return Optional.ofNullable(objects.get(key));
+    }
+
+    @Override
+    public NavigableMap<String, Metadata> listObjects(String keyPrefix) throws IOException {
+        NavigableMap<String, Metadata> listing = new TreeMap<>();
+        while (true) {
+            listener.handleRequest();
+            var entry = objects.higherEntry(listing.isEmpty() ? keyPrefix : listing.lastKey());
+            if (entry == null || !entry.getKey().startsWith(keyPrefix)) {
+                return listing;
+            }
+            byte[] content = entry.getValue();
+            listing.put(
+                    entry.getKey(),
+                    new Metadata(
+                            content.length, Hashing.sha256().hashBytes(content).toString()));
+        }
+    }
+
+    @Override
+    public void deleteObject(String key) throws IOException {
+        listener.handleRequest();
+        objects.remove(key);
+    }
+
+    @Override
+    public String toString() {
+        return "memory";
+    }
+}
