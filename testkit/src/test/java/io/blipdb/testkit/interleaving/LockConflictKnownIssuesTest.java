@@ -9,6 +9,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleavings that get a lock error, and that succeed on MySQL 8.4. */
 @Timeout(300)
@@ -50,6 +52,20 @@ class LockConflictKnownIssuesTest {
         cluster.executeScript(first, "BEGIN; SAVEPOINT s; INSERT INTO ticket VALUES (2, 20, 0); ROLLBACK TO s");
 
         assertNoErrors(List.of(cluster.startStatement(second, "SELECT id FROM ticket FOR UPDATE NOWAIT")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"DELETE FROM event WHERE id = 5", "SAVEPOINT s; INSERT INTO event VALUES (5, 0); ROLLBACK TO s"})
+    @ExpectedFailure(issue = "global_read_lock_fails_writer_without_locks", message = "the errors.*1213")
+    void transactionWithoutLocksWaitsForTheGlobalReadLock(String statements) {
+        cluster.executeScript(first, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + statements);
+        cluster.executeStatement(second, "FLUSH TABLES WITH READ LOCK");
+        CompletableFuture<Response> insert = cluster.startStatement(first, "INSERT INTO ticket VALUES (2, 20, 0)");
+
+        cluster.executeStatement(second, "UNLOCK TABLES");
+
+        assertNoErrors(List.of(insert));
     }
 
     @Test
