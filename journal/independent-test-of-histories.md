@@ -23,11 +23,12 @@ The checker detected each of 22 corruptions of a record.
 |---|--:|--:|---|
 | Recorded, before the fix below, two runs | 67,706 | 21 | 4, all of `KILL` |
 | Recorded, after it, two runs | 87,222 | 36, of them 7 power losses | None |
+| Recorded, with pauses, cuts and kills only | 19,822 | 8 | 1, the error 1094 below |
 | `blipdb check`, direct, two runs | 80,291 | 6 | None |
 | `blipdb check --routers 2`, three runs | 274,121 | 12 | None |
 
 Most runs shared eight cores with a second cluster, so they say nothing about latency. One more recorded run has no verdict: a node began a graceful shutdown
-when it resumed from a pause, without logging a failure. The fault schedule had sent it no SIGTERM, and the cause was not found.
+when it resumed from a pause, without logging a failure. Only a signal leads there. The fault schedule had sent none, and the sender was not found.
 
 ## Findings
 
@@ -38,3 +39,5 @@ when it resumed from a pause, without logging a failure. The fault schedule had 
   It is the known issue `global_read_lock_fails_writer_without_locks`.
 - The first statement of a transaction that inserts a child, or deletes its parent, sometimes gets 1213 for a lock cycle when several of both meet: 19 times in 59,905 operations. No answer was wrong.
 - `FLUSH TABLES WITH READ LOCK` waits until no schema change is pending, and later changes pass it. Beside two clients that alter tables without a pause, and under faults, 3 of 15 attempts exceeded a timeout of 10 s.
+- One `KILL` of a routed session got 1094 after 10.6 s. About 0.1 s after it was sent, one node paused, and 0.2 s later the node that had issued the session's id crashed. Probably that node had killed
+  the session, and crashed while it awaited the paused node's notice, so the repeated request found nothing. That is not confirmed: the record does not show whether the session was still open. Its transaction did not commit.
