@@ -104,6 +104,8 @@ public final class JsonTextOperands {
             case ExpressionNode.FunctionCall call -> listResults(call.name(), call.arguments());
             case ExpressionNode.AggregateCall call -> listResults(call.name(), call.arguments());
             case ExpressionNode.WindowCall call -> listResults(call.function());
+            // MariaDB's JSON stays a document in another character set, but not after a CAST.
+            case ExpressionNode.Cast cast when cast.hasUsingClause() -> List.of(cast.operand());
             default -> List.of();
         };
     }

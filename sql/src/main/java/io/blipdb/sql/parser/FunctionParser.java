@@ -186,7 +186,8 @@ final class FunctionParser {
         String characterSet = NameParser.parseEncodingName(tokens);
         return new Cast(
                 operand,
-                new DataType(DataType.Name.CHAR, null, null, false, false, characterSet, null, false, List.of()));
+                new DataType(DataType.Name.CHAR, null, null, false, false, characterSet, null, false, List.of()),
+ true);
     }
 
     private static FunctionCall parseTrim(TokenCursor tokens) {

@@ -67,6 +67,17 @@ class NestedJsonTextTest {
         assertIsRefused("SELECT details AS note FROM t HAVING JSON_DEPTH(JSON_ARRAY(note)) = 3");
     }
 
+    /** The expected value is the answer of MariaDB 10.11. */
+    @Test
+    void convertedCharacterSetKeepsADocumentUnlikeACast() {
+        connection.execute("CREATE TABLE t (%s); INSERT INTO t VALUES ('[1]')".formatted(JSON_COLUMN));
+
+        assertThat(connection.query(
+                        "SELECT JSON_ARRAY(CONVERT(details USING utf8mb4), CAST(details AS CHAR CHARACTER SET utf8mb4)) FROM t"))
+                .containsExactly("[[1], \"[1]\"]");
+        assertIsRefused("ALTER TABLE t ADD list TEXT AS (JSON_ARRAY(CONVERT(details USING utf8mb4)))");
+    }
+
     private String showDefinition() {
         return connection.execute("SHOW CREATE TABLE t").rows().getFirst().getLast();
     }

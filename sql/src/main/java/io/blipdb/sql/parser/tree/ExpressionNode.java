@@ -72,9 +72,13 @@ public sealed interface ExpressionNode {
 
     /**
      * CAST, both forms of CONVERT and the BINARY operator. The name of {@code type} is BIGINT (SIGNED and UNSIGNED),
-     * CHAR, BINARY, DECIMAL, FLOAT, DOUBLE, DATE, TIME, DATETIME, YEAR or JSON.
+     * CHAR, BINARY, DECIMAL, FLOAT, DOUBLE, DATE, TIME, DATETIME, YEAR or JSON. {@code hasUsingClause} marks {@code CONVERT(... USING x)}.
      */
-    record Cast(ExpressionNode operand, DataType type) implements ExpressionNode {}
+    record Cast(ExpressionNode operand, DataType type, boolean hasUsingClause) implements ExpressionNode {
+        public Cast(ExpressionNode operand, DataType type) {
+            this(operand, type, false);
+        }
+    }
 
     record Collate(ExpressionNode operand, String collation) implements ExpressionNode {}
 
