@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * must be equal. It has signedness and character sets only with {@code binlog_row_metadata}.
  */
 public final class SourceColumn {
-    /** A dump has this precision for a FLOAT without a scale. */
     private static final int MAX_ERROR_ULPS = 4;
 
+    /** A dump has this precision for a FLOAT without a scale. */
     private static final MathContext FLOAT_TEXT_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
 
     private final String name;

@@ -187,7 +187,7 @@ final class FunctionParser {
         return new Cast(
                 operand,
                 new DataType(DataType.Name.CHAR, null, null, false, false, characterSet, null, false, List.of()),
- true);
+                true);
     }
 
     private static FunctionCall parseTrim(TokenCursor tokens) {

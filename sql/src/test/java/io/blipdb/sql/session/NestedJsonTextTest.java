@@ -72,8 +72,9 @@ class NestedJsonTextTest {
     void convertedCharacterSetKeepsADocumentUnlikeACast() {
         connection.execute("CREATE TABLE t (%s); INSERT INTO t VALUES ('[1]')".formatted(JSON_COLUMN));
 
-        assertThat(connection.query(
-                        "SELECT JSON_ARRAY(CONVERT(details USING utf8mb4), CAST(details AS CHAR CHARACTER SET utf8mb4)) FROM t"))
+        assertThat(
+                        connection.query(
+                                "SELECT JSON_ARRAY(CONVERT(details USING utf8mb4), CAST(details AS CHAR CHARACTER SET utf8mb4)) FROM t"))
                 .containsExactly("[[1], \"[1]\"]");
         assertIsRefused("ALTER TABLE t ADD list TEXT AS (JSON_ARRAY(CONVERT(details USING utf8mb4)))");
     }

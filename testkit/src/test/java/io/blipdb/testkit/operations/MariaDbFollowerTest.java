@@ -571,6 +571,18 @@ class MariaDbFollowerTest {
         assertEqualRows("SELECT name, price, label, third, changed_micros FROM shop.sale ORDER BY id");
     }
 
+    @Test
+    void virtualDifferenceOfMathematicalFunctionsIsFollowed() throws Exception {
+        followScript("""
+                USE shop;
+                CREATE TABLE price (
+                    id INT PRIMARY KEY, amount DOUBLE,
+                    growth DOUBLE AS (EXP(amount / 100) - EXP(id / 100e0)), ratio DOUBLE AS (LOG10(amount) - LOG10(id)));
+                INSERT INTO price (id, amount) SELECT seq, seq + 0.37 FROM seq_1_to_500""");
+
+        assertEqualRows("SELECT COUNT(*), MIN(growth) > 0, MIN(ratio) > 0 FROM shop.price");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -41,6 +41,8 @@ final class CommonSignatures {
     private static final Pattern RESULTS = Pattern.compile(UNIFORM);
     private static final ImmutableMap<String, Pattern> SIGNATURES_BY_NAME = createSignatures();
     private static final ImmutableMap<String, Pattern> SESSION_SIGNATURES_BY_NAME = createSessionSignatures();
+    private static final ImmutableMap<String, Pattern> FLOATING_POINT_SIGNATURES_BY_NAME =
+            createFloatingPointSignatures();
 
     private final List<Column> columns;
 
@@ -67,6 +69,11 @@ final class CommonSignatures {
     /** Like {@link #isCommon}, for two sessions with the same time zone, locale and week format. */
     boolean isCommonUnderEqualSettings(ExpressionNode node) {
         return isCommon(node) || hasSignature(node, SESSION_SIGNATURES_BY_NAME);
+    }
+
+    /** Returns whether {@code node} itself is a continuous function, of whose result only the last bits depend on the server. */
+    boolean isFloatingPointArithmetic(ExpressionNode node) {
+        return hasSignature(node, FLOATING_POINT_SIGNATURES_BY_NAME);
     }
 
     private boolean hasSignature(ExpressionNode node, ImmutableMap<String, Pattern> signaturesByName) {
@@ -149,6 +156,17 @@ final class CommonSignatures {
         addSignatures(signatures, "dayname monthname week", DATE);
         addSignatures(signatures, "date_format", DATE + "l");
         addSignatures(signatures, "from_unixtime", INTEGER + "l?");
+        return signatures.buildOrThrow();
+    }
+
+    private static ImmutableMap<String, Pattern> createFloatingPointSignatures() {
+        var signatures = ImmutableMap.<String, Pattern>builder();
+        addSignatures(signatures, "value pi", "");
+        addSignatures(signatures, "divide", "(?=.*f)" + NUMBER + "+");
+        addSignatures(
+                signatures,
+                "negate add subtract multiply abs sqrt exp pow power ln log log2 log10 sin cos tan asin acos atan atan2 radians degrees",
+                NUMBER + "+");
         return signatures.buildOrThrow();
     }
 

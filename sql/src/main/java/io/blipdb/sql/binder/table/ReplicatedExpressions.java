@@ -123,6 +123,21 @@ public final class ReplicatedExpressions {
                                 && !CommonSignatures.getOperationName(node).equals("divide"));
     }
 
+    /**
+     * Returns whether the generated {@code column} differs from MariaDB's only by the rounding errors of a mathematical
+     * library. After a subtraction, they can be arbitrarily large in relation to the result.
+     */
+    public static boolean isFloatingPointArithmetic(Column column, Table table) {
+        return column.type().kind() == TypeKind.DOUBLE
+                && !column.type().isScaledFloat()
+                && TableExpressions.bindSource(column, table.getColumns())
+                                .type()
+                                .kind()
+                        == TypeKind.DOUBLE
+                && TableExpressions.listNodes(requireNonNull(column.source().expression())).stream()
+                        .allMatch(new CommonSignatures(table.getColumns())::isFloatingPointArithmetic);
+    }
+
     private void requireCommonSignatures(String columnName, List<ExpressionNode> nodes) {
         for (ExpressionNode node : nodes) {
             if (!signatures.isCommon(node)) {

@@ -164,9 +164,7 @@ final class RowEventTarget {
     private void requireEqualVirtualValues(@Nullable Object[] row, @Nullable Object[] image) {
         if (comparedVirtualColumns == null) {
             comparedVirtualColumns = IntStream.range(0, positions.length)
-                    .filter(index -> isVirtual(table.getColumns().get(positions[index]))
-                            && !ReplicatedExpressions.isComputedAsInMariaDb(
-                                    table.getColumns().get(positions[index]), table))
+                    .filter(index -> needsComparison(table.getColumns().get(positions[index])))
                     .collect(BitSet::new, BitSet::set, BitSet::or);
         }
         for (int index = comparedVirtualColumns.nextSetBit(0);
@@ -182,6 +180,12 @@ final class RowEventTarget {
                                         table.getColumns().get(position).name()));
             }
         }
+    }
+
+    private boolean needsComparison(Column column) {
+        return isVirtual(column)
+                && !ReplicatedExpressions.isComputedAsInMariaDb(column, table)
+                && !ReplicatedExpressions.isFloatingPointArithmetic(column, table);
     }
 
     private static boolean isVirtual(Column column) {
