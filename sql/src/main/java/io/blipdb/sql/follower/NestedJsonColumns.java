@@ -11,6 +11,7 @@ import io.blipdb.sql.parser.SourceDialect;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.StoredExpression;
@@ -42,9 +43,29 @@ final class NestedJsonColumns {
             columns.requireUnchangedNesting(table, actions);
         }
         return columns.expressions.stream()
-                .flatMap(stored ->
-                        JsonTextOperands.listNestedColumns(stored.expression(), columns.jsonColumnNames).stream())
+                .flatMap(stored -> columns.listNestedColumns(stored.expression()).stream())
                 .toList();
+    }
+
+    /** Refuses a column that is nested through CONVERT ... USING, which would turn the result of JSON_EXTRACT into a string. */
+    private List<ColumnReference> listNestedColumns(ExpressionNode expression) {
+        List<ColumnReference> references = JsonTextOperands.listNestedColumns(expression, jsonColumnNames);
+        for (ColumnReference reference : references) {
+            if (ExpressionNodes.containsMatch(expression, node -> convertsColumn(node, reference))) {
+                throw SqlException.unsupported(
+                        "nesting the JSON column %s through CONVERT ... USING; use JSON_EXTRACT(column, '$')"
+                                .formatted(reference.name()));
+            }
+        }
+        return references;
+    }
+
+    private boolean convertsColumn(ExpressionNode node, ColumnReference column) {
+        return node instanceof ExpressionNode.Cast cast
+                && cast.hasUsingClause()
+                && ExpressionNodes.containsMatch(cast.operand(), column::equals)
+                && !JsonTextOperands.listNestedColumns(cast.operand(), jsonColumnNames)
+                        .contains(column);
     }
 
     private void addRetainedColumns(Table table, List<AlterAction> actions) {

@@ -265,6 +265,15 @@ class MariaDbFollowerTest {
         assertEqualRows("SELECT list FROM shop.sale");
     }
 
+    @Test
+    void generatedColumnThatNestsConvertedJsonStopsReplication() throws Exception {
+        assertScriptStopsReplication(
+                "CREATE TABLE shop.sale (details JSON, list TEXT AS (JSON_ARRAY(CONVERT(details USING utf8mb4))) STORED)",
+                "through CONVERT ... USING");
+
+        assertThat(executeSql(followed.getNode(), "SHOW TABLES FROM shop")).containsExactly("seat");
+    }
+
     @ParameterizedTest
     @CsvSource({"JSON, TEXT, replace JSON_EXTRACT(details", "TEXT, JSON, use JSON_EXTRACT(column"})
     void changeOfANestedColumnBetweenJsonAndTextStopsReplication(String oldType, String newType, String expectedMessage)
