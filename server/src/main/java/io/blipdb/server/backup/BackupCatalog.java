@@ -67,6 +67,24 @@ public final class BackupCatalog {
         return JsonMapper.shared().readValue(objects.readObject(getManifestKey(name)), Manifest.class);
     }
 
+    /**
+     * Throws if the newest readable manifest of {@code names} is of another cluster, whose backups those of
+     * {@code clusterId} would displace in a restore and in pruning.
+     */
+    void checkClusterId(NavigableMap<String, Boolean> names, long clusterId) throws IOException {
+        for (String name : names.descendingKeySet()) {
+            try {
+                checkArgument(
+                        readManifest(name).clusterId() == clusterId,
+                        "%s holds the backups of another cluster; use another prefix. A restored or recovered cluster is a new one",
+                        getStore());
+                return;
+            } catch (DamagedObjectException _) {
+                // A damaged or pruned manifest must not prevent the backup that replaces it.
+            }
+        }
+    }
+
     boolean hasManifest(String name) throws IOException {
         return getStore().readObject(getManifestKey(name)).isPresent();
     }

@@ -9,6 +9,7 @@ import io.blipdb.server.backup.BackupUploader;
 import io.blipdb.server.backup.DamagedObjectException;
 import io.blipdb.server.backup.Manifest;
 import io.blipdb.server.backup.TransferDirectory;
+import io.blipdb.server.node.OfflineRecovery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,10 +23,14 @@ record S3Backups(BackupCatalog catalog) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         try (var transfer = new TransferDirectory(dataDirectory)) {
             long seqno = node.createBackup(transfer.getBackupPath());
+            long clusterId = OfflineRecovery.readResumePoint(transfer.getBackupPath())
+                    .decodeMembership()
+                    .clusterId();
             try (BackupFiles files = BackupFiles.openFiles(transfer.getBackupPath())) {
                 // From here on, the kernel frees the files' space however this process ends.
                 transfer.deleteBackups();
-                BackupUploader.Result result = BackupUploader.uploadBackup(catalog, files, seqno, startTime, isFull);
+                BackupUploader.Result result =
+                        BackupUploader.uploadBackup(catalog, files, clusterId, seqno, startTime, isFull);
                 System.out.printf(
                         "Wrote the backup %s at seqno %d. Uploaded %d of its %d bytes.%n",
                         result.name(), seqno, result.uploadedBytes(), result.sizeBytes());

@@ -35,13 +35,18 @@ final class BackupFixture {
 
     /** Backs up one file for each of {@code contents}, named by its index. */
     BackupUploader.Result createBackup(String... contents) throws IOException {
+        return createBackupOfCluster(1, contents);
+    }
+
+    BackupUploader.Result createBackupOfCluster(long clusterId, String... contents) throws IOException {
         try (FileSystem fileSystem = createFileSystem()) {
             Path directory = Files.createDirectory(fileSystem.getPath("/backup"));
             for (int index = 0; index < contents.length; index++) {
                 Files.writeString(directory.resolve(index + ".sst"), contents[index]);
             }
             try (BackupFiles files = BackupFiles.openFiles(directory)) {
-                BackupUploader.Result result = BackupUploader.uploadBackup(catalog, files, 1, START_TIME, false);
+                BackupUploader.Result result =
+                        BackupUploader.uploadBackup(catalog, files, clusterId, 1, START_TIME, false);
                 CONTENTS_BY_NAME.put(result.name(), List.of(contents));
                 return result;
             }

@@ -88,6 +88,19 @@ class BackupStorageTest {
     }
 
     @Test
+    void backupOfAnotherClusterIsRefusedWithoutAWrite() throws Exception {
+        CLIENT.createBackupOfCluster(1, "old");
+        String name = CLIENT.createBackupOfCluster(1, "new").name();
+        Map<String, byte[]> expectedObjects = Map.copyOf(OBJECTS);
+
+        assertThatThrownBy(() -> CLIENT.createBackupOfCluster(2, "other")).hasMessageContaining("another cluster");
+        assertThat(OBJECTS).isEqualTo(expectedObjects);
+
+        OBJECTS.put("backups/" + name + ".manifest", new byte[0]);
+        assertThatThrownBy(() -> CLIENT.createBackupOfCluster(2, "other")).hasMessageContaining("another cluster");
+    }
+
+    @Test
     void missingCompletionDoesNotSelectAnOlderBackup() throws Exception {
         CLIENT.createBackup("old");
         OBJECTS.remove("backups/" + CLIENT.createBackup("new").name() + ".complete");

@@ -116,6 +116,10 @@ class S3BackupTest {
             assertThat(executeSql(copy, DOCUMENT_QUERY)).isEqualTo(executeSql(node, DOCUMENT_QUERY));
             assertThat(executeSql(copy, "SELECT id FROM shop.bookings")).containsAll(acknowledgedIds);
             assertNoTransferRemains(restored.getNode("node1"));
+
+            assertThat(runBackup(1, server.getPort(), "create", formatConfigOption(copy), url))
+                    .contains("another cluster");
+            runBackup(0, server.getPort(), "create", formatConfigOption(cluster.getNode("node2")), url);
         }
     }
 
