@@ -40,6 +40,10 @@ The uploader checked for its manifest after writing the completion object. The i
 A truncated listing failed as an XML error, which the SDK does not retry by default.
 A listing without a declared length that is cut off right after its headers parses as an empty one, for which `prune` would delete every chunk. A listing now counts only if its last page says that it is the last.
 
+Pruning went by names alone. Two clusters that wrote their first backups into an empty prefix at once both passed the check of the cluster id, and `prune --keep 1` then deleted the only backup
+of one. Of two concurrent backups of one cluster it could keep the one with the lower seqno. Refusing a prefix with two ids would have stopped pruning until someone deleted objects by hand, and
+left the second case. A backup now expires only when later ones of its cluster, with a seqno at least as high, replace it.
+
 ## Measurements
 
 One run each from the release archive, on a store of 1,049 MB of random values. The node, SeaweedFS and the command shared three cores of a machine with a load average of 60 to 100, so the times are upper bounds.

@@ -24,7 +24,7 @@ public final class BackupPruner {
 
     private BackupPruner() {}
 
-    /** Keeps the newest {@code keepCount} complete backups, all later ones, and those that may be running. */
+    /** Deletes each backup that {@code keepCount} later complete ones supersede, unless it may be running. */
     public static Result pruneBackups(BackupCatalog catalog, int keepCount, Instant now) throws IOException {
         checkArgument(keepCount > 0, "--keep must be at least 1, got %s", keepCount);
         List<String> expiredNames = findExpiredBackups(catalog, keepCount, now);
@@ -39,14 +39,14 @@ public final class BackupPruner {
         NavigableMap<String, Boolean> names = catalog.listNames();
         Map<String, Metadata> storedChunks = catalog.listChunks();
         List<String> expiredNames = new ArrayList<>();
-        int keptCount = 0;
+        List<Manifest> keptManifests = new ArrayList<>();
         for (Map.Entry<String, Boolean> entry : names.descendingMap().entrySet()) {
             String name = entry.getKey();
             boolean isComplete = entry.getValue();
-            if (keptCount < keepCount) {
+            if (countSupersedingBackups(catalog, name, keptManifests) < keepCount) {
                 if (isComplete) {
                     checkChunksUnchanged(catalog, name, storedChunks);
-                    keptCount++;
+                    keptManifests.add(catalog.readManifest(name));
                 }
             } else if (isComplete
                     || catalog.readManifest(name)
@@ -57,6 +57,20 @@ public final class BackupPruner {
             }
         }
         return expiredNames;
+    }
+
+    /** Names do not order concurrent backups, which can be of other clusters or have earlier data. */
+    private static long countSupersedingBackups(BackupCatalog catalog, String name, List<Manifest> laterManifests)
+            throws IOException {
+        try {
+            Manifest manifest = catalog.readManifest(name);
+            return laterManifests.stream()
+                    .filter(later -> later.clusterId() == manifest.clusterId() && later.seqno() >= manifest.seqno())
+                    .count();
+        } catch (DamagedObjectException _) {
+            // A backup without a readable manifest cannot be restored, so any later one supersedes it.
+            return laterManifests.size();
+        }
     }
 
     /** A damaged backup must not displace an older one. */

@@ -39,6 +39,10 @@ final class BackupFixture {
     }
 
     BackupUploader.Result createBackupOfCluster(long clusterId, String... contents) throws IOException {
+        return createBackupAtSeqno(clusterId, 1, contents);
+    }
+
+    BackupUploader.Result createBackupAtSeqno(long clusterId, long seqno, String... contents) throws IOException {
         try (FileSystem fileSystem = createFileSystem()) {
             Path directory = Files.createDirectory(fileSystem.getPath("/backup"));
             for (int index = 0; index < contents.length; index++) {
@@ -46,7 +50,7 @@ final class BackupFixture {
             }
             try (BackupFiles files = BackupFiles.openFiles(directory)) {
                 BackupUploader.Result result =
-                        BackupUploader.uploadBackup(catalog, files, clusterId, 1, START_TIME, false);
+                        BackupUploader.uploadBackup(catalog, files, clusterId, seqno, START_TIME, false);
                 CONTENTS_BY_NAME.put(result.name(), List.of(contents));
                 return result;
             }

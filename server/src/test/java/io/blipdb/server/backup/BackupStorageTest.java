@@ -101,6 +101,33 @@ class BackupStorageTest {
     }
 
     @Test
+    void pruningKeepsTheBackupsOfBothClustersThatStartedInAnEmptyPrefixTogether() throws Exception {
+        CLIENT.createBackupOfCluster(1, "first cluster");
+        Map<String, byte[]> concurrentObjects = Map.copyOf(OBJECTS);
+        deleteBackups();
+        CLIENT.createBackupOfCluster(2, "second cluster");
+        OBJECTS.putAll(concurrentObjects);
+
+        assertThat(CLIENT.pruneBackups(1).deletedBackupCount()).isZero();
+        assertThat(CLIENT.listCompleteNames()).hasSize(2);
+        CLIENT.assertCompleteBackupsRestore();
+    }
+
+    @Test
+    void pruningKeepsABackupWithLaterDataThanThoseThatWereStartedAfterIt() throws Exception {
+        String laterData = CLIENT.createBackupAtSeqno(1, 309, "later data").name();
+        String earlierData = CLIENT.createBackupAtSeqno(1, 308, "earlier data").name();
+
+        CLIENT.pruneBackups(1);
+        assertThat(CLIENT.listCompleteNames()).containsExactly(laterData, earlierData);
+
+        String newest = CLIENT.createBackupAtSeqno(1, 309, "later data").name();
+        CLIENT.pruneBackups(1);
+        assertThat(CLIENT.listCompleteNames()).containsExactly(newest);
+        CLIENT.assertCompleteBackupsRestore();
+    }
+
+    @Test
     void missingCompletionDoesNotSelectAnOlderBackup() throws Exception {
         CLIENT.createBackup("old");
         OBJECTS.remove("backups/" + CLIENT.createBackup("new").name() + ".complete");
