@@ -12,6 +12,7 @@
     <module>storage</module>
     <module>replication</module>
     <module>sql</module>
+    <module>binlog</module>
     <module>router</module>
     <module>mysql</module>
     <module>server</module>

@@ -42,6 +42,8 @@ class ArchitectureTest {
                 .definedBy("io.blipdb.mysql..")
                 .layer("router")
                 .definedBy("io.blipdb.router..")
+                .layer("binlog")
+                .definedBy("io.blipdb.binlog..")
                 .layer("sql")
                 .definedBy("io.blipdb.sql..")
                 .layer("replication")
@@ -60,10 +62,12 @@ class ArchitectureTest {
                 .mayOnlyBeAccessedByLayers("tools", "server")
                 .whereLayer("router")
                 .mayOnlyBeAccessedByLayers("tools", "server", "mysql")
+                .whereLayer("binlog")
+                .mayOnlyBeAccessedByLayers("tools", "server")
                 .whereLayer("sql")
-                .mayOnlyBeAccessedByLayers("tools", "server", "mysql")
+                .mayOnlyBeAccessedByLayers("tools", "server", "mysql", "binlog")
                 .whereLayer("replication")
-                .mayOnlyBeAccessedByLayers("tools", "server", "mysql", "sql")
+                .mayOnlyBeAccessedByLayers("tools", "server", "mysql", "binlog", "sql")
                 .whereLayer("group")
                 .mayOnlyBeAccessedByLayers("tools", "server", "replication")
                 .whereLayer("storage")
@@ -147,7 +151,7 @@ class ArchitectureTest {
 
     @Test
     void packageTreesFormNoCycle() {
-        for (String module : List.of("group", "storage", "replication", "sql", "router", "mysql", "server")) {
+        for (String module : List.of("group", "storage", "replication", "sql", "binlog", "router", "mysql", "server")) {
             slices().matching("io.blipdb." + module + ".(*)..")
                     .should()
                     .beFreeOfCycles()

@@ -2,6 +2,7 @@ package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.binlog.changestream.LogWriter;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
@@ -19,7 +20,6 @@ import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
-import io.blipdb.sql.changestream.LogWriter;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.storage.BallastFile;
 import io.blipdb.storage.Directories;

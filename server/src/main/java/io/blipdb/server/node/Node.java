@@ -1,6 +1,9 @@
 package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
+import io.blipdb.binlog.NodeBinaryLogProvider;
+import io.blipdb.binlog.follower.Follower;
+import io.blipdb.binlog.follower.PasswordCipher;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.runtime.GroupRuntime;
@@ -25,8 +28,6 @@ import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.account.SecretCipher;
-import io.blipdb.sql.follower.Follower;
-import io.blipdb.sql.follower.PasswordCipher;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContext;
@@ -88,15 +89,21 @@ public final class Node {
                 .map(archive -> closer.register(
                         new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
 
+        var passwordCipher = new PasswordCipher(config.getCredentials()::readEncryptionKey);
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(),
                 engineOptions,
                 () -> StatusVariables.listVariables(observeLayers()),
-                layers.getBinaryLogWriter());
+                new NodeBinaryLogProvider(
+                        replica.getTransactionManager(), layers.getBinaryLogWriter(), passwordCipher));
         closer.register(engine::close);
         engine.startBackgroundTasks();
-        Follower follower = engine.startFollower(
-                config.local().name(), () -> runtime.getGroup().getStatus().clusterId());
+        Follower follower = Follower.start(
+                replica.getTransactionManager(),
+                engine.createApplierSessionFactory(),
+                passwordCipher,
+                config.local().name(),
+                () -> runtime.getGroup().getStatus().clusterId());
         closer.register(follower::close);
         replica.getChannels()
                 .setLocalAddress(config.local().host(), config.local().ports().sql());
@@ -201,7 +208,6 @@ public final class Node {
                 config.sql().slowQueryThreshold(),
                 config.dataDirectory(),
                 new SecretCipher(config.getCredentials().readEncryptionKey()),
-                new PasswordCipher(config.getCredentials()::readEncryptionKey),
                 config.dataDirectory().resolve("connection-ids"));
     }
 

@@ -1,2 +1,2 @@
-/** Reads the row-format binary log of a MySQL or MariaDB server as whole transactions. */
+/** What sessions need from, and offer to, the module that writes and reads binary logs. */
 package io.blipdb.sql.binlog;

@@ -52,6 +52,10 @@ public interface SessionMetadata {
     /** Returns the sizes of this node's files of the binary log, by name and in order. */
     Map<String, Long> awaitLogFileSizes();
 
+    /** Returns the row of SHOW REPLICA STATUS, or null unless a source is configured. */
+    @Nullable
+    Object @Nullable [] findReplicaStatus(List<String> columnNames);
+
     /** Returns the authenticated account with its current privileges. */
     Account getAccount();
 

@@ -20,7 +20,6 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.follower.ReplicaStatus;
 import io.blipdb.sql.metadata.ColumnListResource.Element;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ShowStatement.ListingKind;
@@ -52,11 +51,11 @@ final class ListingPlanner {
             if (listing.kind() == ListingKind.BINARY_LOGS) {
                 return BinaryLogRows.planFiles(names);
             }
-            TransactionManager manager =
-                    listing.kind() == ListingKind.REPLICA_STATUS ? planning.getTransactionManager() : null;
             return new ShowPlan(Kind.LOCAL, ShowPlanner.createTextColumns(names), (context, rows) -> {
                 @Nullable
-                Object[] row = manager == null ? null : ReplicaStatus.findRow(List.of(names), manager, context);
+                Object[] row = listing.kind() == ListingKind.REPLICA_STATUS
+                        ? context.getSessionMetadata().findReplicaStatus(List.of(names))
+                        : null;
                 if (row != null) {
                     rows.addRow(row);
                 }

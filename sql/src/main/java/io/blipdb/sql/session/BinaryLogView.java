@@ -1,6 +1,6 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.changestream.BinaryLog;
+import io.blipdb.sql.binlog.BinaryLog;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata.LogStatus;
 import io.blipdb.sql.session.state.SessionTransaction;

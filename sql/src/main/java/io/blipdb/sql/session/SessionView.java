@@ -228,6 +228,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
+    public @Nullable Object @Nullable [] findReplicaStatus(List<String> columnNames) {
+        return session.getEngine().getBinaryLogProvider().findReplicaStatus(columnNames, context);
+    }
+
+    @Override
     public boolean listsSequences() {
         return session.listsSequences();
     }

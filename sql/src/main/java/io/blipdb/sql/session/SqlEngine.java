@@ -3,21 +3,22 @@ package io.blipdb.sql.session;
 import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.DigestCache;
+import io.blipdb.sql.binlog.ApplierSession;
+import io.blipdb.sql.binlog.BinaryLog;
+import io.blipdb.sql.binlog.BinaryLogProvider;
+import io.blipdb.sql.binlog.DisabledBinaryLog;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
-import io.blipdb.sql.changestream.BinaryLog;
-import io.blipdb.sql.changestream.LogWriter;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
-import io.blipdb.sql.follower.Follower;
-import io.blipdb.sql.follower.PasswordCipher;
 import io.blipdb.sql.session.SessionRegistry.KillRequest;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
@@ -36,7 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,7 +66,7 @@ public final class SqlEngine implements AutoCloseable {
     private final @Nullable ConnectionIdFile connectionIdFile;
     private final CatalogTransactions catalogTransactions;
     private final BinaryLog binaryLog;
-    private final PasswordCipher passwordCipher;
+    private final BinaryLogProvider binaryLogProvider;
     private final GlobalVariables clusterVariables;
     private final SystemVariables globalVariables;
     private final LongAdder[] counters =
@@ -76,21 +77,21 @@ public final class SqlEngine implements AutoCloseable {
     /** {@code nodeStatus} supplies further status variables, and must not wait for the group. */
     public SqlEngine(
             TransactionManager transactionManager, SqlEngineOptions options, Supplier<Map<String, String>> nodeStatus) {
-        this(transactionManager, options, nodeStatus, null);
+        this(transactionManager, options, nodeStatus, new DisabledBinaryLog());
     }
 
-    /** {@code logWriter} is the sink of the commits of {@code transactionManager}, if that has one. */
     public SqlEngine(
             TransactionManager transactionManager,
             SqlEngineOptions options,
             Supplier<Map<String, String>> nodeStatus,
-            @Nullable LogWriter logWriter) {
+            BinaryLogProvider binaryLogProvider) {
         this.transactionManager = transactionManager;
         this.nodeStatus = nodeStatus;
         CatalogCache catalogCache =
                 new CatalogCache(transactionManager, Credential.ofConfiguredPassword(options.rootPassword()));
         catalogTransactions = new CatalogTransactions(transactionManager, catalogCache);
-        binaryLog = new BinaryLog(catalogTransactions, logWriter);
+        this.binaryLogProvider = binaryLogProvider;
+        binaryLog = binaryLogProvider.openLog(catalogTransactions);
         clusterVariables = new GlobalVariables(catalogTransactions, binaryLog);
         globalVariables = clusterVariables.getValues();
         localCatalog = new LocalCatalog(transactionManager, catalogCache, clusterVariables);
@@ -103,9 +104,8 @@ public final class SqlEngine implements AutoCloseable {
         credentialVault = new CredentialVault(options.credentialCipher());
         catalogService = new CatalogService(transactionManager, catalogCache, credentialVault, this::getStatementCount);
         workers = new WorkerPool(options.workerThreadCount());
-        passwordCipher = options.passwordCipher();
         planCache = new PlanCache(new StatementPlanner(
-                transactionManager, catalogService, workers::executeOnPlatformThread, passwordCipher));
+                transactionManager, catalogService, workers::executeOnPlatformThread, binaryLogProvider));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
         namedLocks = new NamedLockService(
                 transactionManager,
@@ -155,19 +155,14 @@ public final class SqlEngine implements AutoCloseable {
         catalogService.startCredentialSealing();
     }
 
-    /** Lets this node take its turn at following an external source. Close the result before the engine. */
-    public Follower startFollower(String nodeName, LongSupplier clusterId) {
+    /** Returns the factory of the sessions that apply the events of an external source. Close them before the engine. */
+    public Function<AccountIdentity, ApplierSession> createApplierSessionFactory() {
         // Its thread ends when it is idle, so it needs no shutdown.
         var eventLoop = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("source-session").daemon().factory());
         eventLoop.setKeepAliveTime(1, TimeUnit.MINUTES);
         eventLoop.allowCoreThreadTimeOut(true);
-        return Follower.start(
-                transactionManager,
-                account -> new InternalSession(this, eventLoop, account),
-                passwordCipher,
-                nodeName,
-                clusterId);
+        return account -> new InternalSession(this, eventLoop, account);
     }
 
     public SystemVariables getGlobalVariables() {
@@ -312,6 +307,10 @@ public final class SqlEngine implements AutoCloseable {
 
     CatalogTransactions getCatalogTransactions() {
         return catalogTransactions;
+    }
+
+    BinaryLogProvider getBinaryLogProvider() {
+        return binaryLogProvider;
     }
 
     BinaryLog getBinaryLog() {

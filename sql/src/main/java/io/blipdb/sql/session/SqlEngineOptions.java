@@ -1,7 +1,6 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.account.SecretCipher;
-import io.blipdb.sql.follower.PasswordCipher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param slowQueryThreshold the initial {@code long_query_time}
  * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
  * @param credentialCipher seals the credentials of accounts
- * @param passwordCipher encrypts the password of a replication source
  * @param connectionIdFile keeps the connection ids of moved sessions from being allocated after a restart
  */
 public record SqlEngineOptions(
@@ -25,7 +23,6 @@ public record SqlEngineOptions(
         Duration slowQueryThreshold,
         Path spillDirectory,
         SecretCipher credentialCipher,
-        PasswordCipher passwordCipher,
         @Nullable Path connectionIdFile) {
     private static final String PROCESS_KEY = UUID.randomUUID().toString();
 
@@ -43,7 +40,6 @@ public record SqlEngineOptions(
                 slowQueryThreshold,
                 spillDirectory,
                 new SecretCipher(PROCESS_KEY),
-                new PasswordCipher(() -> PROCESS_KEY),
                 null);
     }
 

@@ -1,12 +1,12 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.sql.binlog.RowEvent;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriterPlanningContext;
+import io.blipdb.sql.rowevent.RowEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

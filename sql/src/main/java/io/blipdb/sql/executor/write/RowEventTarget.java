@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.write;
 
-import com.github.shyiko.mysql.binlog.event.TableMapEventData;
-import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -9,8 +7,6 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.binder.table.ReplicatedExpressions;
-import io.blipdb.sql.binlog.RowEvent;
-import io.blipdb.sql.binlog.SourceColumn;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.IndexPart;
@@ -27,6 +23,9 @@ import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriterPlanningContext;
+import io.blipdb.sql.rowevent.CellConverter;
+import io.blipdb.sql.rowevent.RowEvent;
+import io.blipdb.sql.rowevent.TableMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The local table of a source's table. Cascades run here, because InnoDB does not log them. */
 final class RowEventTarget {
-    private final TableMapEventData tableMap;
+    private final TableMap tableMap;
     private final Table table;
     private final TableWriter writer;
     private final boolean isSequence;
@@ -45,12 +44,12 @@ final class RowEventTarget {
     /** The local position of each column of the source. */
     private final int[] positions;
 
-    private final List<SourceColumn> sourceColumns;
+    private final List<CellConverter> sourceColumns;
 
     /** The source's indexes of the columns that {@link #requireEqualVirtualValues} compares; null until it needs them. */
     private @Nullable BitSet comparedVirtualColumns;
 
-    RowEventTarget(TableMapEventData tableMap, WriterPlanningContext planning) {
+    RowEventTarget(TableMap tableMap, WriterPlanningContext planning) {
         this.tableMap = tableMap;
         table = planning.getCatalog().getTable(new QualifiedName(tableMap.getDatabase(), tableMap.getTable()));
         for (Privilege privilege : List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)) {
@@ -63,36 +62,31 @@ final class RowEventTarget {
         positions = IntStream.range(0, columns.size())
                 .filter(position -> !columns.get(position).isHidden())
                 .toArray();
-        if (positions.length != tableMap.getColumnTypes().length && !endsWithHashColumns()) {
+        if (positions.length != tableMap.getColumnCount() && !endsWithHashColumns()) {
             throw new SqlException(
                     ErrorCode.REPLICA_CONVERSION_FAILED,
                     "Table %s has %d columns here, but %d on the source"
-                            .formatted(table.getQualifiedName(), positions.length, tableMap.getColumnTypes().length));
+                            .formatted(table.getQualifiedName(), positions.length, tableMap.getColumnCount()));
         }
         sourceColumns = IntStream.range(0, positions.length)
                 .mapToObj(index -> {
                     Column column = columns.get(positions[index]);
-                    return new SourceColumn(tableMap, index, column.name(), column.type());
+                    return tableMap.createConverter(index, column.name(), column.type());
                 })
                 .toList();
     }
 
     /** MariaDB ends a row with a hidden BIGINT for each long unique key, which holds the hash of the key's value. */
     private boolean endsWithHashColumns() {
-        byte[] types = tableMap.getColumnTypes();
         long longKeyCount = table.getIndexes().stream()
                 .filter(index -> IndexPart.isLongKey(index.parts(), table.getColumns()))
                 .count();
-        return types.length == positions.length + longKeyCount
-                && IntStream.range(positions.length, types.length)
-                        .allMatch(index -> types[index] == ColumnType.LONGLONG.getCode());
+        return tableMap.getColumnCount() == positions.length + longKeyCount
+                && IntStream.range(positions.length, tableMap.getColumnCount()).allMatch(tableMap::isBigint);
     }
 
-    boolean matchesTableMap(TableMapEventData other) {
-        return tableMap.getTable().equals(other.getTable())
-                && tableMap.getDatabase().equals(other.getDatabase())
-                && Arrays.equals(tableMap.getColumnTypes(), other.getColumnTypes())
-                && Arrays.equals(tableMap.getColumnMetadata(), other.getColumnMetadata());
+    boolean matchesTableMap(TableMap other) {
+        return tableMap.matchesDefinition(other);
     }
 
     @Nullable

@@ -1,6 +1,6 @@
 package io.blipdb.sql.parser.tree;
 
-import io.blipdb.sql.binlog.RowEvent;
+import io.blipdb.sql.rowevent.RowEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.binlog.BinaryLogProvider;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.ddl.table.ParsePhaseChecks;
@@ -16,8 +17,6 @@ import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.write.RowEventStatement;
 import io.blipdb.sql.expression.PlanningMemory;
-import io.blipdb.sql.follower.PasswordCipher;
-import io.blipdb.sql.follower.ReplicaCommand;
 import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.Query;
@@ -52,14 +51,14 @@ public final class StatementPlanner {
     private final TransactionManager transactionManager;
     private final CatalogService catalogService;
     private final Executor platformExecutor;
-    private final PasswordCipher passwordCipher;
+    private final BinaryLogProvider binaryLogProvider;
 
     public StatementPlanner(
             TransactionManager transactionManager,
             CatalogService catalogService,
             Executor platformExecutor,
-            PasswordCipher passwordCipher) {
-        this.passwordCipher = passwordCipher;
+            BinaryLogProvider binaryLogProvider) {
+        this.binaryLogProvider = binaryLogProvider;
         this.platformExecutor = platformExecutor;
         this.transactionManager = transactionManager;
         this.catalogService = catalogService;
@@ -199,7 +198,7 @@ public final class StatementPlanner {
             case WriteStatement write -> WritePlanner.plan(write, context);
             case SchemaStatement schema -> new TemporaryTablePlanner(context, catalogService).planStatement(schema);
             case AccountStatement account -> catalogService.plan(account, context);
-            case ReplicaStatement replica -> new ReplicaCommand(replica, context, passwordCipher);
+            case ReplicaStatement replica -> binaryLogProvider.planReplicaStatement(replica, context);
             case Statement.ApplyRows apply -> new RowEventStatement(apply.events(), context);
             case ShowStatement show -> ShowPlanner.plan(show, context);
             case SessionStatement command -> SessionCommandPlanner.planCommand(command, context);

@@ -16,8 +16,8 @@ import static io.blipdb.sql.session.variable.VariableType.ofTimeoutSeconds;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.blipdb.sql.binlog.BinaryLog;
 import io.blipdb.sql.catalog.StorageEngines;
-import io.blipdb.sql.changestream.LogSettings;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.function.string.EncryptionMode;
@@ -34,7 +34,7 @@ public enum SystemVariable {
     AUTO_INCREMENT_OFFSET(BOTH, ofInteger(1, 1, 65_535)),
     AUTOCOMMIT(BOTH, ofFlag(true)),
     BINLOG_DIALECT(GLOBAL, ofChoice("MYSQL", "MYSQL", "MARIADB")),
-    BINLOG_EXPIRE_LOGS_SECONDS(GLOBAL, ofInteger(LogSettings.DEFAULT_EXPIRY_SECONDS, 0, 0xFFFF_FFFFL)),
+    BINLOG_EXPIRE_LOGS_SECONDS(GLOBAL, ofInteger(BinaryLog.DEFAULT_EXPIRY_SECONDS, 0, 0xFFFF_FFFFL)),
     BINLOG_SPACE_LIMIT(GLOBAL, ofInteger(0)),
     BLOCK_ENCRYPTION_MODE(BOTH, ofText(EncryptionMode.DEFAULT_NAME, EncryptionMode::parse)),
     CHARACTER_SET_CLIENT(BOTH, ofCharacterSet()),
@@ -61,7 +61,7 @@ public enum SystemVariable {
     LOG_BIN(GLOBAL, ofFlag(false)),
     LONG_QUERY_TIME(BOTH, new VariableType.FractionalSeconds(10.0)),
     MAX_ALLOWED_PACKET(GLOBAL, ofInteger(64 << 20, 1024, 1 << 30)),
-    MAX_BINLOG_SIZE(GLOBAL, ofInteger(LogSettings.DEFAULT_FILE_BYTES, 4096, 1 << 30)),
+    MAX_BINLOG_SIZE(GLOBAL, ofInteger(BinaryLog.DEFAULT_FILE_BYTES, 4096, 1 << 30)),
     MAX_EXECUTION_TIME(BOTH, ofInteger(0, 0, Integer.MAX_VALUE)),
     MAX_JOIN_SIZE(BOTH, ofInteger(Long.MAX_VALUE)),
     MAX_PREPARED_STMT_COUNT(GLOBAL, ofInteger(1 << 20, 0, 1 << 22)),

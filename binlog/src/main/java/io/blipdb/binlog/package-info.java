@@ -1,0 +1,2 @@
+/** Writes the cluster's binary log, and follows that of an external source. */
+package io.blipdb.binlog;

@@ -1,4 +1,0 @@
-package io.blipdb.sql.changestream;
-
-/** The point in a log that follows the transaction {@code transactionNumber}. */
-public record LogPosition(int fileNumber, long offset, long transactionNumber) {}

@@ -1,2 +1,0 @@
-/** Encodes the events of MySQL's row-format binary log. Positions depend on every byte, so a change needs a new log. */
-package io.blipdb.sql.changestream.format;
