@@ -1,7 +1,10 @@
 package io.blipdb.group;
 
-/** Receives the result of {@link Group#requestBarrier}. Exactly one method is called. */
+/** Receives the result of {@link Group#requestBarrier}. Exactly one of the abstract methods is called. */
 public interface BarrierCallback {
+    /** Reports, for timers only, that a quorum has replied. A change of membership repeats it. */
+    default void onQuorumReplied() {}
+
     /** A snapshot is current once the batches through {@code seqno} are applied. They may not be delivered yet. */
     void onBarrier(long seqno);
 

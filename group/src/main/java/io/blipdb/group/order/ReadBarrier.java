@@ -92,6 +92,7 @@ public final class ReadBarrier {
     private void completeRounds() {
         while (!unansweredRounds.isEmpty() && isAnswered(unansweredRounds.getFirst())) {
             Round round = unansweredRounds.removeFirst();
+            round.callbacks().forEach(BarrierCallback::onQuorumReplied);
             answeredRounds.add(new AnsweredRound(round, findLowestTarget(round, NO_TARGET)));
         }
         LogPosition committed = replica.getCommitted();

@@ -25,6 +25,9 @@ import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.metrics.Stage;
+import io.blipdb.replication.metrics.StageTimers;
+import io.blipdb.replication.metrics.TimedBroadcast;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -72,15 +75,18 @@ public final class Applier {
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
 
+    private record QueuedBatch(DeliveryBatch batch, long deliveryNanos) {}
+
     private final Store store;
     private final Group group;
     private final LockManager lockManager;
     private final VersionedLocks locks;
     private final Counters counters;
+    private final StageTimers stages;
     private final Supplier<PersistentState> stateLoader;
     private final FlushScheduler flushScheduler;
     private final AppliedState appliedState;
-    private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
+    private final Queue<QueuedBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
     private final StoreWriter writer;
     private final ChangeCapture capture;
@@ -91,6 +97,7 @@ public final class Applier {
     private MutationBatch mutations;
     private List<LocalVerdict> localVerdicts = new ArrayList<>();
     private int certifiedDeliveryCount;
+    private long batchStartNanos;
 
     /** Set by the writer, so it is current only after {@link StoreWriter#finishWrites}. */
     private SharedSnapshot snapshot;
@@ -115,7 +122,8 @@ public final class Applier {
         this.lockManager = lockManager;
         this.locks = new VersionedLocks(lockManager, new ReleasedLockProtocol(group, ticker));
         this.capture = capture;
-        this.writer = new StoreWriter(store::write, writeExecutor);
+        this.stages = counters.getStages();
+        this.writer = new StoreWriter(store::write, writeExecutor, stages);
         this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
         this.stager = new WritesetStager(group, workerExecutor, ticker);
         this.counters = counters;
@@ -165,7 +173,7 @@ public final class Applier {
     /** Thread-safe. The group's delivery window bounds the queue. */
     public void enqueueBatch(DeliveryBatch batch) {
         receiveQueueLength.addAndGet(batch.deliveries().size());
-        receiveQueue.add(batch);
+        receiveQueue.add(new QueuedBatch(batch, stages.getTimeNanos()));
     }
 
     public boolean hasQueuedBatches() {
@@ -182,10 +190,11 @@ public final class Applier {
             return;
         }
         capture.awaitCapacity();
+        batchStartNanos = stages.getTimeNanos();
         long sizeBytes = 0;
         while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
                 && !receiveQueue.isEmpty()) {
-            DeliveryBatch batch = receiveQueue.remove();
+            DeliveryBatch batch = takeQueuedBatch();
             sizeBytes += certifyBatch(batch, listener);
             certifiedDeliveryCount += batch.deliveries().size();
         }
@@ -249,6 +258,17 @@ public final class Applier {
         locks.installTable(state.lockTable(), certifier.getClusterVersion());
         publishIdleState();
         capture.startCapture(appliedState::acquireSnapshot, state.captureState().get());
+    }
+
+    private DeliveryBatch takeQueuedBatch() {
+        QueuedBatch queued = receiveQueue.remove();
+        stages.finishStage(Stage.APPLY_QUEUE, queued.deliveryNanos());
+        for (Delivery delivery : queued.batch().deliveries()) {
+            if (delivery instanceof Delivery.Message message && message.context() instanceof TimedBroadcast broadcast) {
+                stages.recordStage(broadcast.getOrderStage(), queued.deliveryNanos() - broadcast.getBroadcastNanos());
+            }
+        }
+        return queued.batch();
     }
 
     /** Returns the size of the payloads in bytes. */
@@ -370,6 +390,7 @@ public final class Applier {
 
     private void endBatch(Listener listener) {
         writer.endBatch(mutations.takeUnwrittenMutations(), new CertifiedBatch(listener), hasQueuedBatches());
+        batchStartNanos = stages.getTimeNanos();
         mutations = mutations.createSuccessor();
         localVerdicts = new ArrayList<>();
         certifiedDeliveryCount = 0;
@@ -409,6 +430,7 @@ public final class Applier {
         private final List<LocalVerdict> verdicts = localVerdicts;
         private final Consumer<CompletionBatch> lockAnswers = lockManager.takeAnswers();
         private final int deliveryCount = certifiedDeliveryCount;
+        private final long certifiedNanos = stages.finishStage(Stage.CERTIFICATION, batchStartNanos);
 
         /** A batch that ends within a {@link DeliveryBatch} acknowledges only the earlier ones. */
         private final long acknowledgedSeqno = position.seqno();
@@ -426,6 +448,7 @@ public final class Applier {
 
         @Override
         public void reportResults(CompletionBatch completions) {
+            stages.finishStage(Stage.STORE_WRITE, certifiedNanos);
             lockAnswers.accept(completions);
             for (LocalVerdict local : verdicts) {
                 listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);

@@ -2,6 +2,7 @@ package io.blipdb.replication.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.metrics.StageTimers;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
@@ -40,11 +41,13 @@ final class StoreWriter {
 
     private final Consumer<List<Mutation>> store;
     private final Executor executor;
+    private final StageTimers stages;
     private boolean hasFailed;
 
-    StoreWriter(Consumer<List<Mutation>> store, Executor executor) {
+    StoreWriter(Consumer<List<Mutation>> store, Executor executor, StageTimers stages) {
         this.store = store;
         this.executor = executor;
+        this.stages = stages;
     }
 
     /** Starts to write a part of a batch. */
@@ -89,8 +92,8 @@ final class StoreWriter {
         }
     }
 
-    private static void publishBatches(List<Write> writes) {
-        try (var completions = new CompletionBatch()) {
+    private void publishBatches(List<Write> writes) {
+        try (var completions = new CompletionBatch(stages)) {
             requireNonNull(writes.getLast().end()).publishSnapshot(completions);
             for (Write write : writes) {
                 if (write.end() != null) {

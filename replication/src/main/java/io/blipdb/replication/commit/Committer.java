@@ -221,6 +221,7 @@ public final class Committer {
             return;
         }
         WritesetEncoder.setLastSeenSeqno(payload, lastSeenSeqno);
+        commit.setBroadcastNanos(ticker.read());
         broadcastCommits.add(commit);
         if (payload.length <= Group.LARGE_MESSAGE_BYTES) {
             group.broadcast(payload, commit);

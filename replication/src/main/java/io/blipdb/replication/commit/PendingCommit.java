@@ -2,6 +2,8 @@ package io.blipdb.replication.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.metrics.Stage;
+import io.blipdb.replication.metrics.TimedBroadcast;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.snapshot.Waiter;
@@ -9,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A commit from its request to its outcome, and the context of its broadcasts. One thread at a time owns it. */
-public final class PendingCommit {
+public final class PendingCommit implements TimedBroadcast {
     private final CommitRequest request;
     private final Waiter waiter;
     private final long startNanos;
@@ -21,6 +23,7 @@ public final class PendingCommit {
     private CommitRequest.@Nullable Encoded encoded;
     private @Nullable CompletableFuture<byte[]> trailer;
     private long rejectedBytes;
+    private long broadcastNanos;
 
     PendingCommit(
             CommitRequest request,
@@ -33,6 +36,20 @@ public final class PendingCommit {
         this.waiter = waiter;
         this.startNanos = startNanos;
         this.initialPrimaryLossCount = initialPrimaryLossCount;
+    }
+
+    @Override
+    public Stage getOrderStage() {
+        return Stage.COMMIT_ORDER;
+    }
+
+    @Override
+    public long getBroadcastNanos() {
+        return broadcastNanos;
+    }
+
+    void setBroadcastNanos(long broadcastNanos) {
+        this.broadcastNanos = broadcastNanos;
     }
 
     long getInitialPrimaryLossCount() {

@@ -6,6 +6,8 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import io.blipdb.group.Group;
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.metrics.Stage;
+import io.blipdb.replication.metrics.TimedBroadcast;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,11 +26,22 @@ public final class LockOutbox {
     private static final int MAX_COMMANDS_PER_ENTRY = 64;
 
     /** The context of a broadcast. */
-    public static final class Entry {
+    public static final class Entry implements TimedBroadcast {
         final List<LockCommand> commands;
+        private long broadcastNanos;
 
         private Entry(List<LockCommand> commands) {
             this.commands = commands;
+        }
+
+        @Override
+        public Stage getOrderStage() {
+            return Stage.LOCK_ORDER;
+        }
+
+        @Override
+        public long getBroadcastNanos() {
+            return broadcastNanos;
         }
     }
 
@@ -80,7 +93,10 @@ public final class LockOutbox {
         }
         List<Entry> due = partitionCommands(queuedCommands);
         queuedCommands = new ArrayList<>();
-        due.forEach(_ -> sendTimesNanos.add(ticker.read()));
+        for (Entry entry : due) {
+            entry.broadcastNanos = ticker.read();
+            sendTimesNanos.add(entry.broadcastNanos);
+        }
         return due;
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.replication.metrics;
 
+import com.google.common.base.Ticker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,16 @@ public final class Counters {
 
     /** The range is fixed, because a histogram that resizes itself does so by catching an exception. */
     private final Recorder commitMicros = new Recorder(MAX_COMMIT_MICROS, 2);
+
+    private final StageTimers stages;
+
+    public Counters(Ticker ticker) {
+        this.stages = new StageTimers(ticker);
+    }
+
+    public StageTimers getStages() {
+        return stages;
+    }
 
     public void recordCommit(long latencyNanos) {
         increment(Counter.LOCAL_COMMITS);
@@ -47,6 +58,7 @@ public final class Counters {
         for (Counter counter : Counter.values()) {
             values.put(counter.name().toLowerCase(Locale.ROOT), getValue(counter));
         }
+        stages.addTotalsTo(values);
         return values;
     }
 }

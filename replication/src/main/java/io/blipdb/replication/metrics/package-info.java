@@ -1,2 +1,2 @@
-/** The counters of the replication layer. */
+/** The counters and timers of the replication layer. */
 package io.blipdb.replication.metrics;

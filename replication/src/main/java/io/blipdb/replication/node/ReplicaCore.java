@@ -62,7 +62,7 @@ public final class ReplicaCore {
     private final Executor applyExecutor;
     private final Executor controlExecutor;
     private final Executor transferExecutor;
-    private final Counters counters = new Counters();
+    private final Counters counters;
     private final ChangeCapture capture;
     private final Applier applier;
     private final AppliedState appliedState;
@@ -96,6 +96,7 @@ public final class ReplicaCore {
         transferExecutor = guard.guardExecutor(environment.transferExecutor());
         Executor workers = environment.workerExecutor();
         Ticker ticker = environment.ticker();
+        counters = new Counters(ticker);
         LongSupplier uniqueIds = new AtomicLong(environment.firstUniqueId())::incrementAndGet;
 
         var contention = new ContentionTracker(ticker);
@@ -117,7 +118,7 @@ public final class ReplicaCore {
                 new Validator(appliedState, applier::getCatalogHistory, evaluator, contention, workers, counters);
         services = new TransactionServices(
                 appliedState,
-                new ReadBarrier(group::requestBarrier, appliedState),
+                new ReadBarrier(group::requestBarrier, appliedState, counters.getStages()),
                 validator,
                 new Committer(group, appliedState, validator, options.windowCapacityBytes(), workers, counters, ticker),
                 locks,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * it. It also holds the waits for a seqno, and fails them when the node leaves the primary component. Thread-safe.
  */
 public final class AppliedState implements AutoCloseable {
-    private record SeqnoWait(long seqno, List<Waiter> waiters) {}
+    private record SeqnoWait(long seqno, List<Waiter> waiters, Runnable onApplied) {}
 
     private final Queue<SeqnoWait> waits = new PriorityQueue<>(Comparator.comparingLong(SeqnoWait::seqno));
     private volatile SharedSnapshot latest;
@@ -100,19 +100,23 @@ public final class AppliedState implements AutoCloseable {
     public CompletableFuture<@Nullable Void> awaitSeqno(long seqno, Executor executor) {
         var waiter = new Waiter(seqno <= getAppliedSeqno() ? Runnable::run : executor);
         try (var completions = new CompletionBatch()) {
-            awaitSeqno(seqno, List.of(waiter), completions);
+            awaitSeqno(seqno, List.of(waiter), () -> {}, completions);
         }
         return waiter.future();
     }
 
-    /** Completes {@code waiters} once {@code seqno} is applied, through {@code completions} if it already is. */
-    public synchronized void awaitSeqno(long seqno, List<Waiter> waiters, CompletionBatch completions) {
+    /**
+     * Completes {@code waiters} once {@code seqno} is applied, through {@code completions} if it already is. {@code
+     * onApplied} runs before that, under this object's monitor.
+     */
+    synchronized void awaitSeqno(long seqno, List<Waiter> waiters, Runnable onApplied, CompletionBatch completions) {
         if (!primary) {
             completions.addCompletions(waiters, createNotPrimaryException());
         } else if (seqno <= latest.getSeqno()) {
+            onApplied.run();
             completions.addCompletions(waiters, null);
         } else {
-            waits.add(new SeqnoWait(seqno, waiters));
+            waits.add(new SeqnoWait(seqno, waiters, onApplied));
         }
     }
 
@@ -123,7 +127,9 @@ public final class AppliedState implements AutoCloseable {
             window = currentWindow;
             latest = snapshot;
             while (!waits.isEmpty() && waits.element().seqno() <= snapshot.getSeqno()) {
-                completions.addCompletions(waits.remove().waiters(), null);
+                SeqnoWait wait = waits.remove();
+                wait.onApplied().run();
+                completions.addCompletions(wait.waiters(), null);
             }
         }
         previous.close();

@@ -2,6 +2,8 @@ package io.blipdb.replication.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.metrics.Stage;
+import io.blipdb.replication.metrics.StageTimers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -34,6 +36,17 @@ public final class CompletionBatch implements AutoCloseable {
     /** Most batches stay empty, so the first completion allocates the map. */
     private Map<Executor, List<Completion>> completionsByExecutor = Collections.emptyMap();
 
+    private final @Nullable StageTimers stages;
+
+    public CompletionBatch() {
+        this.stages = null;
+    }
+
+    /** Records in {@code stages} how long each task waits for its executor. */
+    public CompletionBatch(StageTimers stages) {
+        this.stages = stages;
+    }
+
     /** Adds the completion of {@code waiter}, which is exceptional unless {@code failure} is null. */
     public void addCompletion(Waiter waiter, @Nullable Throwable failure) {
         if (completionsByExecutor.isEmpty()) {
@@ -52,8 +65,17 @@ public final class CompletionBatch implements AutoCloseable {
 
     @Override
     public void close() {
+        if (completionsByExecutor.isEmpty()) {
+            return;
+        }
+        long startNanos = stages == null ? 0 : stages.getTimeNanos();
         completionsByExecutor.forEach((executor, completions) -> {
-            Runnable task = () -> completions.forEach(Completion::completeFuture);
+            Runnable task = () -> {
+                if (stages != null) {
+                    stages.finishStage(Stage.WAKE_UP, startNanos);
+                }
+                completions.forEach(Completion::completeFuture);
+            };
             try {
                 executor.execute(task);
             } catch (RejectedExecutionException executorShutDown) {

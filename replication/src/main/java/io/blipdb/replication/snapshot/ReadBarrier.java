@@ -1,6 +1,8 @@
 package io.blipdb.replication.snapshot;
 
 import io.blipdb.group.BarrierCallback;
+import io.blipdb.replication.metrics.Stage;
+import io.blipdb.replication.metrics.StageTimers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +19,18 @@ public final class ReadBarrier {
 
     private final Consumer<BarrierCallback> roundRequester;
     private final AppliedState appliedState;
+    private final StageTimers stages;
+
     /** About one waiter for each executor. The list is never modified, and is replaced before its round is requested. */
     private volatile List<Waiter> queuedWaiters = List.of();
 
+    private long firstQueuedNanos;
     private int roundsInFlight;
 
-    public ReadBarrier(Consumer<BarrierCallback> roundRequester, AppliedState appliedState) {
+    public ReadBarrier(Consumer<BarrierCallback> roundRequester, AppliedState appliedState, StageTimers stages) {
         this.roundRequester = roundRequester;
         this.appliedState = appliedState;
+        this.stages = stages;
     }
 
     /** Callers with the same {@code executor} share the future, so most of them write nothing that threads share. */
@@ -37,6 +43,9 @@ public final class ReadBarrier {
         }
         var waiter = new Waiter(executor);
         synchronized (this) {
+            if (queuedWaiters.isEmpty()) {
+                firstQueuedNanos = stages.getTimeNanos();
+            }
             Waiter[] extended = queuedWaiters.toArray(new Waiter[queuedWaiters.size() + 1]);
             extended[extended.length - 1] = waiter;
             queuedWaiters = Arrays.asList(extended);
@@ -51,29 +60,37 @@ public final class ReadBarrier {
 
     /** Uses the caller's slot in {@code roundsInFlight} for the queued waiters, or frees it. */
     private void startNextRound() {
-        List<Waiter> waiters;
+        Round round;
         synchronized (this) {
             if (queuedWaiters.isEmpty()) {
                 roundsInFlight--;
                 return;
             }
-            waiters = queuedWaiters;
+            round = new Round(queuedWaiters, stages.finishStage(Stage.BARRIER_QUEUE, firstQueuedNanos));
             queuedWaiters = List.of();
         }
-        roundRequester.accept(new Round(waiters));
+        roundRequester.accept(round);
     }
 
     private final class Round implements BarrierCallback {
         private final List<Waiter> waiters;
+        private long stageStartNanos;
 
-        Round(List<Waiter> waiters) {
+        Round(List<Waiter> waiters, long startNanos) {
             this.waiters = waiters;
+            this.stageStartNanos = startNanos;
+        }
+
+        @Override
+        public void onQuorumReplied() {
+            finishStage(Stage.BARRIER_ROUND);
         }
 
         @Override
         public void onBarrier(long seqno) {
-            try (var completions = new CompletionBatch()) {
-                appliedState.awaitSeqno(seqno, waiters, completions);
+            finishStage(Stage.BARRIER_COMMIT);
+            try (var completions = new CompletionBatch(stages)) {
+                appliedState.awaitSeqno(seqno, waiters, () -> finishStage(Stage.BARRIER_APPLY), completions);
                 startNextRound();
             }
         }
@@ -84,6 +101,10 @@ public final class ReadBarrier {
                 completions.addCompletions(waiters, AppliedState.createNotPrimaryException());
                 startNextRound();
             }
+        }
+
+        private void finishStage(Stage stage) {
+            stageStartNanos = stages.finishStage(stage, stageStartNanos);
         }
     }
 }

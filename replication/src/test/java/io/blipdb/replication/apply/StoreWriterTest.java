@@ -3,6 +3,8 @@ package io.blipdb.replication.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
+import io.blipdb.replication.metrics.StageTimers;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
@@ -12,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class StoreWriterTest {
     private final List<String> steps = new ArrayList<>();
     private final List<Runnable> stalledTasks = new ArrayList<>();
-    private final StoreWriter writer = new StoreWriter(this::recordWrite, stalledTasks::add);
+    private final StageTimers stages = new StageTimers(Ticker.systemTicker());
+    private final StoreWriter writer = new StoreWriter(this::recordWrite, stalledTasks::add, stages);
 
     @Test
     void lastBatchOfAnIdleWriterIsPublishedWithoutTheExecutor() {
@@ -51,7 +54,8 @@ class StoreWriterTest {
                     recordWrite(mutations);
                     throw failure;
                 },
-                stalledTasks::add);
+                stalledTasks::add,
+                stages);
         failingWriter.endBatch(createMutations(1), new RecordedEnd(1), true);
         assertThatThrownBy(stalledTasks.getFirst()::run).isSameAs(failure);
 

@@ -67,11 +67,11 @@ final class ApplyBenchmark {
                 new LockManager(
                         new LoopbackGroup(),
                         new ContentionTracker(Ticker.systemTicker()),
-                        new Counters(),
+                        new Counters(Ticker.systemTicker()),
                         Ticker.systemTicker()),
                 new Rows(),
                 ConflictWindow.DEFAULT_CAPACITY_BYTES,
-                new Counters(),
+                new Counters(Ticker.systemTicker()),
                 writer,
                 createExecutor("replica-worker", 1),
                 new ChangeCapture(null, new Rows(), _ -> {}),

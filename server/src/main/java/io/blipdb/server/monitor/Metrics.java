@@ -3,14 +3,17 @@ package io.blipdb.server.monitor;
 import com.google.common.primitives.Longs;
 import io.blipdb.group.transport.LinkState;
 import io.blipdb.mysql.RequestStatistics;
+import io.blipdb.replication.metrics.Stage;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.core.metrics.SummaryWithCallback;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Quantiles;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.AbstractHistogram;
@@ -108,6 +111,12 @@ final class Metrics {
                 "sender",
                 "receiver");
         addLabeledGauge("status", "The numeric rows of SHOW STATUS.", this::collectStatusVariables, "variable");
+        SummaryWithCallback.builder()
+                .name("blipdb_stage_duration_seconds")
+                .help("Time in each stage of a read barrier, a lock request or a commit.")
+                .labelNames("stage")
+                .callback(this::collectStages)
+                .register(registry);
         JvmMemoryMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
     }
@@ -169,6 +178,17 @@ final class Metrics {
                 .labelNames(labelNames)
                 .callback(collector)
                 .register(registry);
+    }
+
+    private void collectStages(SummaryWithCallback.Callback callback) {
+        Observation node = sources.observations().get();
+        for (Stage stage : Stage.values()) {
+            callback.call(
+                    node.getCounter(stage.getCountName()),
+                    (double) node.getCounter(stage.getMicrosName()) / MICROS_PER_SECOND,
+                    Quantiles.EMPTY,
+                    stage.getName());
+        }
     }
 
     private void collectLags(GaugeWithCallback.Callback callback) {
