@@ -14,8 +14,9 @@ public final class TargetOptions {
             names = "--endpoints",
             split = ",",
             paramLabel = "HOST:PORT",
-            defaultValue = "127.0.0.1:3307,127.0.0.1:3308,127.0.0.1:3309,127.0.0.1:3310,127.0.0.1:3311",
-            description = "The nodes (default: the five of 'cluster start').")
+            defaultValue =
+                    "${env:BLIPDB_ENDPOINTS:-127.0.0.1:3307,127.0.0.1:3308,127.0.0.1:3309,127.0.0.1:3310,127.0.0.1:3311}",
+            description = "The nodes (default: the variable BLIPDB_ENDPOINTS, or the five of 'cluster start').")
     private List<String> endpoints = new ArrayList<>();
 
     @Option(names = "--user", description = "Account name (default: ${DEFAULT-VALUE}).")

@@ -3,6 +3,7 @@ package io.blipdb.distribution;
 import io.blipdb.bench.BenchCommand;
 import io.blipdb.testkit.comparison.CompareCommand;
 import io.blipdb.testkit.demo.DemoCommand;
+import io.blipdb.testkit.fault.command.EmulateCommand;
 import io.blipdb.testkit.fault.command.FaultsCommand;
 import io.blipdb.testkit.history.CheckCommand;
 import io.blipdb.testkit.simulation.SimulateCommand;
@@ -17,6 +18,7 @@ final class ToolCommands {
         List.of(
                         DemoCommand.class,
                         BenchCommand.class,
+                        EmulateCommand.class,
                         FaultsCommand.class,
                         CheckCommand.class,
                         CompareCommand.class,

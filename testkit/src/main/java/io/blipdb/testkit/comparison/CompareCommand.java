@@ -9,6 +9,7 @@ import io.blipdb.testkit.fault.ClusterUnderTest;
 import io.blipdb.testkit.fault.FaultRun;
 import io.blipdb.testkit.fault.FaultRunResult;
 import io.blipdb.testkit.fault.FaultType;
+import io.blipdb.testkit.fault.RoundTripOption;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.fault.report.MatrixTable;
 import io.blipdb.testkit.fault.report.TimelinePlot;
@@ -24,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code compare} command. */
@@ -66,6 +68,15 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Connections per node; each count is a run (default: 32).")
     private int[] connectionCounts = {32};
 
+    @Option(
+            names = "--routers",
+            paramLabel = "COUNT",
+            description = "Routers for the clients of BlipDB, or 0 for direct connections (default: ${DEFAULT-VALUE}).")
+    private int routerCount;
+
+    @Mixin
+    private RoundTripOption roundTrip = new RoundTripOption();
+
     @Option(names = "--rounds", description = "Alternating runs of each system (default: ${DEFAULT-VALUE}).")
     private int roundCount = 3;
 
@@ -103,6 +114,11 @@ public final class CompareCommand implements Callable<Integer> {
                 "--workloads %s must be among %s, each with an optional :COUNT from 1 to 99999",
                 workloads,
                 listAllWorkloads());
+        checkArgument(
+                routerCount >= 0 && routerCount <= CLUSTER_SIZE,
+                "--routers must be from 0 to %s, but is %s",
+                CLUSTER_SIZE,
+                routerCount);
         checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
         checkArgument(warmupSeconds > 0, "--warmup must be positive, but is %s", warmupSeconds);
         checkArgument(
@@ -170,11 +186,12 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     private ClusterUnderTest.Launcher createLauncher(DatabaseSystem system) {
-        return switch (system) {
-            case BLIPDB -> new BlipDbLauncher(outputDirectory.resolve("logs"));
-            case GALERA -> new GaleraLauncher();
-            case GROUP_REPLICATION -> new GroupReplicationLauncher();
-        };
+        return roundTrip.applyTo(
+                switch (system) {
+                    case BLIPDB -> new BlipDbLauncher(outputDirectory.resolve("logs"), routerCount);
+                    case GALERA -> new GaleraLauncher();
+                    case GROUP_REPLICATION -> new GroupReplicationLauncher();
+                });
     }
 
     private static String parseWorkloadName(String argument) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.blipdb.testkit.fault.ClusterOptions;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.fault.Scenario;
@@ -19,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code check} command. */
@@ -39,14 +41,8 @@ public final class CheckCommand implements Callable<Integer> {
             description = "No round starts after this time (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 300;
 
-    @Option(names = "--nodes", description = "Cluster size (default: ${DEFAULT-VALUE}).")
-    private int nodeCount = 5;
-
-    @Option(
-            names = "--routers",
-            paramLabel = "COUNT",
-            description = "Routers for the clients, or 0 for direct connections (default: ${DEFAULT-VALUE}).")
-    private int routerCount;
+    @Mixin
+    private ClusterOptions clusterOptions = new ClusterOptions();
 
     @Option(names = "--clients", description = "Busy clients per workload and node (default: ${DEFAULT-VALUE}).")
     private int busyClientCount = 2;
@@ -77,12 +73,8 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        checkArgument(nodeCount >= 3 && nodeCount <= 9, "--nodes must be from 3 to 9, but is %s", nodeCount);
-        checkArgument(
-                routerCount >= 0 && routerCount <= nodeCount,
-                "--routers must be from 0 to %s, but is %s",
-                nodeCount,
-                routerCount);
+        int nodeCount = clusterOptions.getNodeCount();
+        int routerCount = clusterOptions.getRouterCount();
         checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
         checkArgument(busyClientCount > 0, "--clients must be positive, but is %s", busyClientCount);
         System.out.printf("Checking %d nodes for %d s with seed %d%n", nodeCount, durationSeconds, seed);
@@ -90,6 +82,7 @@ public final class CheckCommand implements Callable<Integer> {
         Multiset<Kind> violations = EnumMultiset.create(Kind.class);
         Multiset<Scenario> injected = EnumMultiset.create(Scenario.class);
         try (TestHosts hosts = new TestHosts(nodeCount, outputDirectory)) {
+            hosts.getNetwork().addRoundTrip(clusterOptions.getRoundTrip());
             HistoryCheck check = new HistoryCheck(
                     hosts, routerCount, List.of(workloads), busyClientCount, random.split(), outputDirectory);
             Stopwatch stopwatch = Stopwatch.createStarted();

@@ -1,10 +1,8 @@
 package io.blipdb.testkit.fault.command;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.testkit.fault.Blip;
-import io.blipdb.testkit.fault.BlipDbLauncher;
+import io.blipdb.testkit.fault.ClusterOptions;
 import io.blipdb.testkit.fault.FaultRun;
 import io.blipdb.testkit.fault.FaultRunResult;
 import io.blipdb.testkit.fault.FaultType;
@@ -40,14 +38,8 @@ public final class FaultsCommand implements Callable<Integer> {
     /** Bounds the memory for the clients' samples and bookings. */
     private static final int MAXIMUM_WRITES_PER_CLUSTER = 10_000_000;
 
-    @Option(names = "--nodes", description = "Cluster size (default: ${DEFAULT-VALUE}).")
-    private int nodeCount = 5;
-
-    @Option(
-            names = "--routers",
-            paramLabel = "COUNT",
-            description = "Routers for the clients, or 0 for direct connections (default: ${DEFAULT-VALUE}).")
-    private int routerCount;
+    @Mixin
+    private ClusterOptions clusterOptions = new ClusterOptions();
 
     @Option(
             names = "--rate",
@@ -82,12 +74,6 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        checkArgument(nodeCount >= 3 && nodeCount <= 9, "--nodes must be from 3 to 9, but is %s", nodeCount);
-        checkArgument(
-                routerCount >= 0 && routerCount <= nodeCount,
-                "--routers must be from 0 to %s, but is %s",
-                nodeCount,
-                routerCount);
         List<FaultRunResult> results = new ArrayList<>();
         for (long seed : seeds) {
             // Rotated, so that another fault is the first on a new cluster with each seed.
@@ -113,9 +99,10 @@ public final class FaultsCommand implements Callable<Integer> {
                 index += results.getLast().measurements().size()) {
             String title = "cluster" + (results.size() + 1) + "-seed" + seed;
             FaultRun run = new FaultRun(
-                    new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title), routerCount),
-                    nodeCount,
-                    LoadOptions.forRate(writeRate, seed).withThreadsPerNode(nodeCount),
+                    clusterOptions.createLauncher(
+                            outputDirectory.resolve("logs").resolve(title)),
+                    clusterOptions.getNodeCount(),
+                    LoadOptions.forRate(writeRate, seed).withThreadsPerNode(clusterOptions.getNodeCount()),
                     (long) (historyGigabytes * 1e9),
                     Duration.ofSeconds(warmupSeconds),
                     FaultRun.STANDARD_OBSERVATION,
@@ -130,7 +117,7 @@ public final class FaultsCommand implements Callable<Integer> {
     private Duration computeLoadLimit() throws IOException {
         double bytesPerNode = 0.75
                 * Files.getFileStore(Files.createDirectories(outputDirectory)).getUsableSpace()
-                / nodeCount;
+                / clusterOptions.getNodeCount();
         double writeCount = Math.clamp(
                 (bytesPerNode - historyGigabytes * 1e9) / DISK_BYTES_PER_WRITE, 0, MAXIMUM_WRITES_PER_CLUSTER);
         return Duration.ofSeconds((long) (writeCount / writeRate));

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,8 +21,10 @@ public final class TestNetwork implements Closeable {
 
     private final Closer teardown = Closer.create();
     private final int subnetIndex;
+    private final int nodeCount;
 
     public TestNetwork(int nodeCount) throws IOException {
+        this.nodeCount = nodeCount;
         subnetIndex = IntStream.range(0, SUBNET_COUNT)
                 .map(offset -> (int) ((ProcessHandle.current().pid() + offset) % SUBNET_COUNT))
                 .filter(index -> !Files.exists(Path.of("/run/netns", getRouterNamespace(index))))
@@ -47,6 +50,20 @@ public final class TestNetwork implements Closeable {
     public List<String> getCommandPrefix(int nodeIndex) {
         // Unlike "ip netns exec", nsenter keeps /sys, where the JVM reads its memory and CPU limits.
         return List.of("nsenter", "--net=/run/netns/" + getNodeNamespace(nodeIndex));
+    }
+
+    /** Delays what each node sends to the others by half of {@code roundTrip}. Call it at most once. */
+    public void addRoundTrip(Duration roundTrip) throws IOException {
+        if (roundTrip.isZero()) {
+            return;
+        }
+        TunDevice routerDevice = addTunDevice(getRouterNamespace(subnetIndex));
+        for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+            String namespace = getNodeNamespace(nodeIndex);
+            teardown.register(new PacketDelay(addTunDevice(namespace), routerDevice, roundTrip.dividedBy(2)));
+            runIp("-n " + namespace + " route replace " + formatAddress(0) + "/24 dev " + getTunName() + " src "
+                    + getAddress(nodeIndex));
+        }
     }
 
     /** Replaces the current rules: each of {@code links} loses {@code lossPercent} of its packets. */
@@ -98,10 +115,24 @@ public final class TestNetwork implements Closeable {
         runIp("-n " + node + " route add " + formatAddress(0) + "/24 via " + routerAddress);
     }
 
+    private TunDevice addTunDevice(String namespace) throws IOException {
+        TunDevice device = teardown.register(new TunDevice(getTunName()));
+        runIp("link set " + getTunName() + " netns " + namespace);
+        runIp("-n " + namespace + " link set " + getTunName() + " txqueuelen 10000 up");
+        return device;
+    }
+
+    private String getTunName() {
+        return "blipdb" + subnetIndex + "delay";
+    }
+
     private void addNamespace(String name) throws IOException {
         runIp("netns add " + name);
         teardown.register(() -> runIp("netns delete " + name));
         runIp("-n " + name + " link set lo up");
+        // A delayed packet arrives on another device than its reply leaves by.
+        runInNamespace(name, "sysctl", "net.ipv4.conf.all.rp_filter=0");
+        runInNamespace(name, "sysctl", "net.ipv4.conf.default.rp_filter=0");
     }
 
     private static void configureDevice(String namespaceOption, String device, String address, String peerAddress)
