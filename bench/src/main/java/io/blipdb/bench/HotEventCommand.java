@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         name = "hot-event",
         sortOptions = false,
         description =
-                "Sells one event from all nodes with each contended pattern. Replaces the tables hot_events, hot_seats and hot_orders.")
+                "Sells one event from all nodes with each contended pattern. Replaces the tables whose names start with hot_.")
 final class HotEventCommand implements Callable<Integer> {
     @Mixin
     private TargetOptions targetOptions = new TargetOptions();
@@ -34,6 +34,12 @@ final class HotEventCommand implements Callable<Integer> {
 
     @Option(names = "--stock", description = "Units on sale (default: 100,000 to 2,000,000, by pattern).")
     private @Nullable Integer stock;
+
+    @Option(
+            names = "--isolation",
+            paramLabel = "LEVEL",
+            description = "One of ${COMPLETION-CANDIDATES} (default: the server's).")
+    private HotSale.@Nullable Isolation isolation;
 
     @Option(names = "--connections", description = "Connections per node (default: ${DEFAULT-VALUE}).")
     private int connectionsPerNode = 32;
@@ -62,12 +68,15 @@ final class HotEventCommand implements Callable<Integer> {
             HotSale sale = new HotSale(
                     targetOptions.createTarget(),
                     pattern,
-                    Objects.requireNonNullElse(stock, pattern.getDefaultStock()));
+                    Objects.requireNonNullElse(stock, pattern.getDefaultStock()),
+                    isolation);
             sale.loadData();
             HotSaleResult result = sale.runSale(
                     connectionsPerNode, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(durationSeconds));
-            System.out.printf("%-18s %s%n", pattern, result.formatLine());
-            correct &= result.correct();
+            System.out.printf(
+                    "%-19s %s%n  by second: %s%n",
+                    pattern, result.formatLine(), result.timing().ratesBySecond());
+            correct &= result.violations().isEmpty();
         }
         return correct ? 0 : 1;
     }

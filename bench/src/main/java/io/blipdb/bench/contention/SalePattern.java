@@ -1,66 +1,103 @@
 package io.blipdb.bench.contention;
 
-import io.blipdb.bench.client.Queries;
 import java.sql.SQLException;
-import java.sql.Statement;
 
-/** The ways in which ticketing applications sell one hot event. Each sale takes one unit of the stock. */
+/**
+ * The ways in which ticketing applications sell one hot event. An order has a key that the client chose. A booking has a
+ * generated key and a secondary index.
+ */
 public enum SalePattern {
-    /** A guarded decrement of one counter, and an insert. */
+    /** A guarded decrement of one counter, and an order. */
     GENERAL_ADMISSION(2_000_000) {
         @Override
-        Outcome attemptSale(Statement statement, long buyerId, int stock) throws SQLException {
-            statement.execute("BEGIN");
-            int updatedCount = statement.executeUpdate(
-                    "UPDATE hot_events SET remaining = remaining - 1 WHERE id = 1 AND remaining >= 1");
-            return finishOrder(statement, buyerId, updatedCount == 1);
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            return finishOrder(buyer, buyer.decrementCounter());
         }
     },
     /** The lowest free seat that nobody has locked. */
     BEST_AVAILABLE(300_000) {
         @Override
-        Outcome attemptSale(Statement statement, long buyerId, int stock) throws SQLException {
-            statement.execute("BEGIN");
-            long seat = Queries.queryNumber(
-                    statement,
-                    "SELECT id FROM hot_seats WHERE event_id = 1 AND status = 'free' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
-            if (seat != 0) {
-                statement.execute(
-                        "UPDATE hot_seats SET status = 'sold', buyer_id = " + buyerId + " WHERE id = " + seat);
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            boolean isAvailable = buyer.lockFreeSeats(1);
+            if (isAvailable) {
+                buyer.sellLockedSeats();
             }
-            statement.execute("COMMIT");
-            return seat == 0 ? Outcome.SOLD_OUT : Outcome.SOLD;
+            return buyer.commitTransaction(isAvailable);
         }
     },
     /** Lock the event, count its orders, insert one. */
     LOCK_AND_COUNT(100_000) {
         @Override
-        Outcome attemptSale(Statement statement, long buyerId, int stock) throws SQLException {
-            statement.execute("BEGIN");
-            long capacity = Queries.queryNumber(statement, "SELECT capacity FROM hot_events WHERE id = 1 FOR UPDATE");
-            long orderCount = Queries.queryNumber(statement, "SELECT COUNT(*) FROM hot_orders WHERE event_id = 1");
-            return finishOrder(statement, buyerId, orderCount < capacity);
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            return finishOrder(buyer, buyer.lockEventAndCount(Buyer.ORDER_TABLE));
         }
     },
     /** Fifty buyers send a conditional autocommit update for each seat. */
     CHOSEN_SEAT(100_000) {
         @Override
-        Outcome attemptSale(Statement statement, long buyerId, int stock) throws SQLException {
-            long seat = 1 + buyerId / BUYERS_PER_SEAT;
-            if (seat > stock) {
-                return Outcome.SOLD_OUT;
-            }
-            int updatedCount = statement.executeUpdate("UPDATE hot_seats SET status = 'sold', buyer_id = " + buyerId
-                    + " WHERE id = " + seat + " AND status = 'free'");
-            return updatedCount == 1 ? Outcome.SOLD : Outcome.SEAT_TAKEN;
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            return buyer.buyChosenSeat(1 + buyer.getId() / BUYERS_PER_SEAT);
         }
     },
-    /** Inserts whose foreign key names one event. */
+    /** Orders whose foreign key names one event. */
     FOREIGN_KEY(2_000_000) {
         @Override
-        Outcome attemptSale(Statement statement, long buyerId, int stock) throws SQLException {
-            statement.execute("BEGIN");
-            return finishOrder(statement, buyerId, buyerId < stock);
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            return finishOrder(buyer, buyer.isIdWithinStock());
+        }
+    },
+    /** Lock the event, count its bookings, insert one. */
+    LOCK_COUNT_INSERT(100_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            return finishBooking(buyer, buyer.lockEventAndCount(Buyer.BOOKING_TABLE));
+        }
+    },
+    /** Load all columns of the event, as an ORM does, decrement its counter, and insert a booking. */
+    LOAD_THEN_COUNTER(100_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            return finishBooking(buyer, buyer.loadAndDecrementCounter());
+        }
+    },
+    /** Decrement the counter, read it, and insert a booking. */
+    COUNTER_THEN_RELOAD(100_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            return finishBooking(buyer, buyer.decrementAndReloadCounter());
+        }
+    },
+    /** Decrement the counter, and insert a booking and its payment. */
+    COUNTER_THEN_INSERT(2_000_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            boolean isAvailable = buyer.decrementCounter();
+            if (isAvailable) {
+                buyer.insertBooking();
+                buyer.insertPayment();
+            }
+            return buyer.commitTransaction(isAvailable);
+        }
+    },
+    /** Lock the two lowest free seats, insert a booking, and sell them. */
+    SEATS_THEN_INSERT(300_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            buyer.beginTransaction();
+            boolean isAvailable = buyer.lockFreeSeats(MAX_UNITS_PER_SALE);
+            if (isAvailable) {
+                buyer.insertBooking();
+                buyer.sellLockedSeats();
+            }
+            return buyer.commitTransaction(isAvailable);
         }
     };
 
@@ -70,6 +107,7 @@ public enum SalePattern {
         SOLD_OUT
     }
 
+    private static final int MAX_UNITS_PER_SALE = 2;
     private static final int BUYERS_PER_SEAT = 50;
 
     private final int defaultStock;
@@ -83,17 +121,27 @@ public enum SalePattern {
     }
 
     boolean hasSeatRows() {
-        return this == BEST_AVAILABLE || this == CHOSEN_SEAT;
+        return this == BEST_AVAILABLE || this == CHOSEN_SEAT || this == SEATS_THEN_INSERT;
     }
 
-    /** Runs one buyer's transaction. Buyer ids count up from 0. */
-    abstract Outcome attemptSale(Statement statement, long buyerId, int stock) throws SQLException;
+    int getUnitsPerSale() {
+        return this == SEATS_THEN_INSERT ? MAX_UNITS_PER_SALE : 1;
+    }
 
-    private static Outcome finishOrder(Statement statement, long buyerId, boolean available) throws SQLException {
-        if (available) {
-            statement.execute("INSERT INTO hot_orders (buyer_id, event_id) VALUES (" + buyerId + ", 1)");
+    /** Runs one transaction of {@code buyer}. */
+    abstract Outcome attemptSale(Buyer buyer) throws SQLException;
+
+    private static Outcome finishOrder(Buyer buyer, boolean isAvailable) throws SQLException {
+        if (isAvailable) {
+            buyer.insertOrder();
         }
-        statement.execute("COMMIT");
-        return available ? Outcome.SOLD : Outcome.SOLD_OUT;
+        return buyer.commitTransaction(isAvailable);
+    }
+
+    private static Outcome finishBooking(Buyer buyer, boolean isAvailable) throws SQLException {
+        if (isAvailable) {
+            buyer.insertBooking();
+        }
+        return buyer.commitTransaction(isAvailable);
     }
 }

@@ -110,12 +110,13 @@ final class WorkloadRunner {
         CpuMeter meter = new CpuMeter(cluster);
         HotSaleResult result = sale.runSale(connectionsPerNode, Duration.ZERO, duration);
         System.out.println(result.formatLine());
+        HotSaleResult.Timing timing = result.timing();
         return new Throughput(
-                result.buyers().perSecond(), result.buyers().p99Millis(), result.abortPercent(), meter.measureUsage());
+                timing.buyers().perSecond(), timing.buyers().p99Millis(), timing.abortPercent(), meter.measureUsage());
     }
 
     private HotSale loadHotSale(SalePattern pattern) throws IOException, SQLException {
-        HotSale sale = new HotSale(cluster.target(), pattern, pattern.getDefaultStock());
+        HotSale sale = new HotSale(cluster.target(), pattern, pattern.getDefaultStock(), null);
         sale.loadData();
         return sale;
     }
