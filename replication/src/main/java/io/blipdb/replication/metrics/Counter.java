@@ -12,6 +12,8 @@ public enum Counter {
     /** Validations that reached beyond the window and compared two snapshots. */
     SNAPSHOT_COMPARISONS,
     SNAPSHOT_ADVANCES,
+    /** Read barriers that this node has sent to its peers. One serves all statements that are waiting. */
+    BARRIER_ROUNDS,
     ROW_LOCK_WAITS,
     CLUSTER_LOCK_REQUESTS,
     /** Local transactions whose locks were taken while this node was silent or behind. */

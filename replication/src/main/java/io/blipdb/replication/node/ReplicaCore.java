@@ -24,6 +24,7 @@ import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOutbox;
 import io.blipdb.replication.lock.UpdatePredictor;
+import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -118,7 +119,13 @@ public final class ReplicaCore {
                 new Validator(appliedState, applier::getCatalogHistory, evaluator, contention, workers, counters);
         services = new TransactionServices(
                 appliedState,
-                new ReadBarrier(group::requestBarrier, appliedState, counters.getStages()),
+                new ReadBarrier(
+                        round -> {
+                            counters.increment(Counter.BARRIER_ROUNDS);
+                            group.requestBarrier(round);
+                        },
+                        appliedState,
+                        counters.getStages()),
                 validator,
                 new Committer(group, appliedState, validator, options.windowCapacityBytes(), workers, counters, ticker),
                 locks,

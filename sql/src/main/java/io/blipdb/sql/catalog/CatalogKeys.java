@@ -88,6 +88,12 @@ public final class CatalogKeys {
         return key[Keys.KEYSPACE_ID_BYTES] == TABLE_KIND;
     }
 
+    /** Returns whether the catalog record at {@code key} decides what an account may access. */
+    public static boolean affectsPrivileges(byte[] key) {
+        byte kind = key[Keys.KEYSPACE_ID_BYTES];
+        return kind == ACCOUNT_KIND || kind == VIEW_KIND;
+    }
+
     public static byte[] encodeViewKey(QualifiedName name) {
         return encodeCatalogKey(VIEW_KIND, name.database(), name.name());
     }

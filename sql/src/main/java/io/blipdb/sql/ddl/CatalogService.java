@@ -119,7 +119,7 @@ public final class CatalogService implements AutoCloseable {
         });
         TransactionManager manager = transactions.manager();
         checkState(
-                AccountPropagation.tryAwaitMembers(manager, interval -> {
+                CatalogPropagation.tryAwaitMembers(manager, interval -> {
                     Uninterruptibles.sleepUninterruptibly(interval);
                     return manager.isPrimary() && !isClosed;
                 }),
@@ -147,9 +147,13 @@ public final class CatalogService implements AutoCloseable {
                                 () -> isClosed,
                                 !(statement instanceof AccountStatement))
                         .enableInterruption();
+                TransactionManager manager = transactions.manager();
+                long initialVersion = manager.getLocalCatalogVersion();
                 action.accept(statement, definition);
-                if (statement instanceof AccountStatement && !context.isFromSource()) {
-                    AccountPropagation.awaitMembers(definition);
+                if (!context.isFromSource()
+                        && (statement instanceof AccountStatement
+                                || CatalogPropagation.mayHaveChangedPrivileges(manager, initialVersion))) {
+                    CatalogPropagation.awaitMembers(definition);
                 }
             }
         };

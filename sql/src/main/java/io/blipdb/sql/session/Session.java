@@ -63,6 +63,7 @@ public final class Session implements AutoCloseable {
     private final PreparedStatements preparedStatements;
     private final WorkerWatchdog watchdog;
     private final DelayedRequestGuard delayedRequestGuard;
+    private final PrivilegeLease privilegeLease;
     private final TransactionRecorder recorder = new TransactionRecorder(this);
     private final SessionMigration migration;
 
@@ -102,6 +103,7 @@ public final class Session implements AutoCloseable {
                 new PreparedStatements(engine, client.getEventLoop(), this::getAccount, this::onSettingsChanged);
         watchdog = new WorkerWatchdog(engine.getTransactionManager());
         delayedRequestGuard = new DelayedRequestGuard(engine.getTransactionManager(), client);
+        privilegeLease = new PrivilegeLease(this, engine.getTransactionManager());
         migration = new SessionMigration(this);
         state = createState();
     }
@@ -261,6 +263,10 @@ public final class Session implements AutoCloseable {
         return logins;
     }
 
+    PrivilegeLease getPrivilegeLease() {
+        return privilegeLease;
+    }
+
     AccountIdentity getAccountIdentity() {
         return accountIdentity;
     }
@@ -354,6 +360,7 @@ public final class Session implements AutoCloseable {
             return;
         }
         delayedRequestGuard.checkRequest();
+        privilegeLease.checkCommit();
         if (engine.getGlobalVariables().isEnabled(SystemVariable.READ_ONLY)) {
             SqlException refusal = PlanPreconditions.findReadOnlyError(
                     getVariables(),

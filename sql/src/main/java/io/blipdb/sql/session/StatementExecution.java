@@ -57,6 +57,7 @@ final class StatementExecution {
         BEGIN("waiting for commit"),
         EXECUTE("waiting for read barrier"),
         RESTART("waiting for row lock"),
+        CONFIRM_ERROR("waiting for read barrier"),
         AUTOCOMMIT("waiting for read barrier"),
         REPLY("waiting for commit");
         private final String waitDescription;
@@ -105,6 +106,7 @@ final class StatementExecution {
     private boolean executesOnWorker;
     private boolean takesFirstSnapshot;
     private int retryCount;
+    private long failedCatalogVersion;
 
     StatementExecution(Session session, StatementRequest request) {
         this.session = session;
@@ -273,6 +275,7 @@ final class StatementExecution {
                 case BEGIN -> begin();
                 case EXECUTE -> execute();
                 case RESTART -> restart();
+                case CONFIRM_ERROR -> confirmError();
                 case AUTOCOMMIT -> failure == null ? commit(Phase.REPLY) : Phase.REPLY;
                 case REPLY -> throw new IllegalStateException("The statement is complete");
             };
@@ -348,7 +351,7 @@ final class StatementExecution {
             throw planningError;
         }
         Plan plan = request.getPlan();
-        if (plan.usesTransaction() && !isCatalogCurrent && needsAccountBarrier()) {
+        if (plan.usesTransaction() && !isCatalogCurrent && needsAccountBarrier(plan)) {
             refreshCatalog();
             return Phase.PLAN;
         }
@@ -364,6 +367,9 @@ final class StatementExecution {
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
             takesFirstSnapshot = !transaction.hasSnapshot();
+            if (plan.changesData() && keepsSnapshot()) {
+                session.getPrivilegeLease().recordWrite();
+            }
             isSpeculative =
                     !predictsLongExecution && shouldSpeculate(plan) && transaction.tryBeginSpeculativeStatement();
             canSpeculate = false;
@@ -391,15 +397,28 @@ final class StatementExecution {
         return Phase.EXECUTE;
     }
 
-    /**
-     * A statement has the privileges that are current when it starts. A new snapshot proves the local accounts current, but
-     * a statement that keeps its transaction's snapshot needs a read barrier for that. A replay has one at its start.
-     */
-    private boolean needsAccountBarrier() {
+    /** A new snapshot proves the local accounts current. A replay has a barrier at its start. */
+    private boolean needsAccountBarrier(Plan plan) {
         return !session.getLogins().isConfirmed()
-                || (transaction.hasSnapshot()
-                        && transaction.getCharacteristics().isolationLevel() != IsolationLevel.READ_COMMITTED
-                        && request.findReplay() == null);
+                || (keepsSnapshot()
+                        && request.findReplay() == null
+                        && !session.getPrivilegeLease().coversStatement(plan, request.getStartNanos()));
+    }
+
+    private boolean keepsSnapshot() {
+        return transaction.hasSnapshot()
+                && transaction.getCharacteristics().isolationLevel() != IsolationLevel.READ_COMMITTED;
+    }
+
+    /** Follows the barrier of a failed statement, which a newer catalog may permit. */
+    private Phase confirmError() {
+        if (engine.getTransactionManager().getLocalCatalogVersion() != failedCatalogVersion && attempt.isRepeatable()) {
+            failure = null;
+            attempt.rollBack();
+            return Phase.RESTART;
+        }
+        confirmStatement();
+        return Phase.AUTOCOMMIT;
     }
 
     private ConflictHistory getConflictHistory() {
@@ -415,6 +434,7 @@ final class StatementExecution {
     }
 
     private Phase execute() {
+        failedCatalogVersion = engine.getTransactionManager().getLocalCatalogVersion();
         attempt.execute();
         request.getPlan()
                 .workHistory()
@@ -475,8 +495,14 @@ final class StatementExecution {
                 && request.getPlan().usesTransaction()
                 && !control.isInterrupted()) {
             failure = cause;
-            confirmStatement();
-            phase = Phase.AUTOCOMMIT;
+            if (!isCatalogCurrent && !takesFirstSnapshot && keepsSnapshot() && request.findReplay() == null) {
+                isConfirming = true;
+                refreshCatalog();
+                phase = Phase.CONFIRM_ERROR;
+            } else {
+                confirmStatement();
+                phase = Phase.AUTOCOMMIT;
+            }
             return;
         }
         if (isCommitting

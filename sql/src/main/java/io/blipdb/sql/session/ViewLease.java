@@ -17,7 +17,10 @@ final class ViewLease implements AutoCloseable {
     private static final int RENEWALS_PER_TIMEOUT = 20;
 
     /** Leaves a margin for the clocks of different machines, and outlasts a blip of 8 s at the default timeout. */
-    private static final int DURATION_PERCENT_OF_TIMEOUT = 90;
+    private static final int LOGIN_PERCENT_OF_TIMEOUT = 90;
+
+    /** A statement loses only a round without the lease, so it leaves a wider margin. */
+    private static final int STATEMENT_PERCENT_OF_TIMEOUT = 50;
 
     private final TransactionManager transactionManager;
     private final LocalCatalog catalog;
@@ -25,7 +28,8 @@ final class ViewLease implements AutoCloseable {
             Thread.ofPlatform().name("view-lease").daemon().factory());
     private final AtomicBoolean isRenewing = new AtomicBoolean();
     private volatile boolean isStarted;
-    private volatile long expiryNanos = System.nanoTime();
+    private volatile long loginExpiryNanos = System.nanoTime();
+    private volatile long statementExpiryNanos = loginExpiryNanos;
 
     ViewLease(TransactionManager transactionManager, LocalCatalog catalog) {
         this.transactionManager = transactionManager;
@@ -40,7 +44,12 @@ final class ViewLease implements AutoCloseable {
     }
 
     boolean isValid() {
-        return transactionManager.isPrimary() && (!isStarted || System.nanoTime() - expiryNanos < 0);
+        return transactionManager.isPrimary() && (!isStarted || System.nanoTime() - loginExpiryNanos < 0);
+    }
+
+    /** Returns whether the node had the lease at {@code startNanos}. A statement checks by itself that the node is primary. */
+    boolean coversStatement(long startNanos) {
+        return !isStarted || startNanos - statementExpiryNanos < 0;
     }
 
     @Override
@@ -52,11 +61,12 @@ final class ViewLease implements AutoCloseable {
         if (!transactionManager.isPrimary() || !isRenewing.compareAndSet(false, true)) {
             return;
         }
-        long newExpiryNanos = System.nanoTime()
-                + transactionManager.getEvictionTimeout().toNanos() / 100 * DURATION_PERCENT_OF_TIMEOUT;
+        long startNanos = System.nanoTime();
+        long nanosPerPercent = transactionManager.getEvictionTimeout().toNanos() / 100;
         catalog.refresh(Runnable::run).whenComplete((_, failure) -> {
             if (failure == null) {
-                expiryNanos = newExpiryNanos;
+                loginExpiryNanos = startNanos + nanosPerPercent * LOGIN_PERCENT_OF_TIMEOUT;
+                statementExpiryNanos = startNanos + nanosPerPercent * STATEMENT_PERCENT_OF_TIMEOUT;
             }
             isRenewing.set(false);
         });

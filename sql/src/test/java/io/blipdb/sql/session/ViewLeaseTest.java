@@ -45,6 +45,23 @@ class ViewLeaseTest {
         }
     }
 
+    @Test
+    void leaseCoversStatementsForHalfOfTheEvictionTimeout() throws InterruptedException {
+        try (ViewLease lease = startLease(Duration.ofHours(1))) {
+            CompletableFuture<Void> barrier = barriers.take();
+            long nowNanos = System.nanoTime();
+            assertThat(lease.coversStatement(nowNanos)).isFalse();
+
+            barrier.complete(null);
+
+            while (!lease.coversStatement(nowNanos + Duration.ofMinutes(29).toNanos())) {
+                Thread.sleep(1);
+            }
+            assertThat(lease.coversStatement(nowNanos + Duration.ofMinutes(30).toNanos()))
+                    .isFalse();
+        }
+    }
+
     private ViewLease startLease(Duration evictionTimeout) {
         Transaction transaction = Reflection.newProxy(Transaction.class, (_, method, _) -> {
             if (!method.getName().equals("beginStatement")) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each statement of a transaction has the privileges that are current when it starts, also on a node that lags. */
 @Timeout(300)
@@ -55,11 +56,80 @@ class CurrentPrivilegesTest {
     void laterStatementSeesAnAcknowledgedChange(String isolationLevel, String change, String sql, int expectedError) {
         execute(clerk, "SET TRANSACTION ISOLATION LEVEL " + isolationLevel, "BEGIN", "SELECT * FROM d.other");
 
-        assertThat(awaitAfterChange(change, () -> clerk.submitStatement(sql)).errorNumber())
-                .isEqualTo(expectedError);
+        executeWhileNodeLags(change);
+
+        assertThat(cluster.tryStatement(clerk, sql)).isEqualTo(expectedError);
         execute(clerk, "COMMIT");
         assertThat(cluster.executeStatement(administrator, "SELECT * FROM d.t").listKeys())
                 .isEqualTo(List.of("1"));
+    }
+
+    @Test
+    void denialSeesACommittedGrant() {
+        execute(clerk, "BEGIN", "SELECT * FROM d.other");
+
+        assertThat(awaitAfterChange(
+                                "GRANT UPDATE ON d.* TO clerk", () -> clerk.submitStatement("UPDATE d.t SET id = 1"))
+                        .errorNumber())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER VIEW d.v AS SELECT 1",
+                "RENAME TABLE d.v TO d.w",
+                "DROP VIEW d.v",
+                "DROP DATABASE d",
+                "FLUSH TABLES WITH READ LOCK"
+            })
+    void changeThatLaterStatementsCheckLocallyWaitsForEveryNode(String change) {
+        executeWhileNodeLags(change);
+    }
+
+    @Test
+    void laterReadWaitsForAnAcknowledgedTableLock() {
+        execute(clerk, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "BEGIN", "SELECT * FROM d.other");
+        executeWhileNodeLags("LOCK TABLES d.t WRITE");
+
+        CompletableFuture<Response> read = cluster.startStatement(clerk, "SELECT * FROM d.t");
+
+        assertThat(read).isNotDone();
+        execute(administrator, "UNLOCK TABLES");
+        assertThat(cluster.awaitResult(read).listKeys()).isEqualTo(List.of("1"));
+    }
+
+    @Test
+    void killedWaitForANodeReleasesTheTableLock() {
+        SimulatedConnection other = cluster.openConnection(1);
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        CompletableFuture<Response> lock = cluster.submitUntilCatalogChanges(administrator, 1, "LOCK TABLES d.t WRITE");
+
+        execute(other, "KILL QUERY " + administrator.getSession().getId());
+
+        assertThat(cluster.awaitResult(lock).errorNumber()).isEqualTo(1317);
+        resume.run();
+        execute(other, "SELECT * FROM d.t");
+    }
+
+    /** A simulated node trusts its lease for as long as it is primary, like one whose clock has missed a pause. */
+    @ParameterizedTest
+    @CsvSource({"REVOKE seller FROM clerk, 1213", "CREATE USER other, 0"})
+    void writeOfAnEvictedNodeCommitsOnlyWithItsPrivileges(String change, int expectedError) {
+        // An insert into a table without keys takes no lock, whose loss would fail the commit anyway.
+        execute(administrator, "CREATE TABLE d.log (line INT)");
+        execute(
+                clerk,
+                "INSERT INTO d.log VALUES (0)",
+                "BEGIN",
+                "SELECT * FROM d.other",
+                "INSERT INTO d.log VALUES (1)");
+        Runnable rejoin = cluster.evictNode(LAGGING_NODE_ID);
+        execute(administrator, change);
+        rejoin.run();
+        execute(clerk, "SELECT 1");
+
+        assertThat(cluster.tryStatement(clerk, "COMMIT")).isEqualTo(expectedError);
     }
 
     @Test
@@ -116,6 +186,19 @@ class CurrentPrivilegesTest {
         var _ = cluster.submitUntilCatalogChanges(administrator, 1, "REVOKE SELECT ON d.* FROM clerk");
         execute(clerk, "SELECT 1", "SET @a = 1", "SHOW STATUS", "SHOW VARIABLES", "SHOW PROCESSLIST", "COMMIT");
         resume.run();
+    }
+
+    /** Asserts that {@code change} returns only after the session's node has applied it. */
+    private void executeWhileNodeLags(String change) {
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        CompletableFuture<Response> acknowledgement = cluster.submitUntilCatalogChanges(administrator, 1, change);
+        cluster.runUntil(acknowledgement::isDone, Duration.ofMillis(200));
+        boolean hasReturned = acknowledgement.isDone();
+        resume.run();
+        assertThat(hasReturned).as("%s has returned", change).isFalse();
+        assertThat(cluster.awaitResult(acknowledgement).errorNumber())
+                .as(change)
+                .isZero();
     }
 
     /** Starts {@code request} once {@code change} has committed, but before the session's node has applied it. */

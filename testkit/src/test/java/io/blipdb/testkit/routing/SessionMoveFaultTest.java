@@ -315,7 +315,7 @@ class SessionMoveFaultTest {
         var _ = new NetworkFaults(cluster.getNodes())
                 .isolateNode(cluster.getNodes().getNode(findClientNodeId()));
 
-        assertThat(router.tryRequest(client, "SELECT id FROM job").errorNumber())
+        assertThat(router.tryRequest(client, "SELECT id FROM job FOR UPDATE").errorNumber())
                 .isEqualTo(1213);
         assertThat(router.executeRequest(client, "SELECT COUNT(*) FROM job")).containsExactly("1");
     }

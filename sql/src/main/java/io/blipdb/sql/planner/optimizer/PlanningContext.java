@@ -71,7 +71,7 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
     default void recordDescriptorRead(byte[] descriptorKey) {}
 
     /** Reports that the statement has a locking clause. */
-    default void recordLockingRead() {}
+    default void recordLockingRead(boolean skipsLockedRows) {}
 
     /** Reports the {@code columns} to which {@code wildcard} expands. */
     default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns, List<SourceTable> tables) {}

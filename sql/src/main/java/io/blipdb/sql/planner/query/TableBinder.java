@@ -171,7 +171,7 @@ final class TableBinder {
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
         if (locking != null && !table.isTemporary()) {
-            context.recordLockingRead();
+            context.recordLockingRead(locking.waitOption() == LockingClause.WaitOption.SKIP_LOCKED);
             relation.setLocking(
                     locking.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
                     LockWaitPolicy.valueOf(locking.waitOption().name()),

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
 import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -15,6 +17,7 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.catalog.ViewPrivilege;
+import io.blipdb.sql.ddl.CatalogPropagation;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.table.TableWriters;
@@ -107,10 +110,14 @@ final class TableLockCommands {
             if (context.getTableLocks().hasLocks()) {
                 throw new SqlException(ErrorCode.LOCK_OR_ACTIVE_TRANSACTION);
             }
+            if (context.getTableLocks().hasGlobalReadLock()) {
+                return;
+            }
             context.requireWorkerThread();
             if (!context.getTableLocks().acquireGlobalReadLock(getTimeout(context), context::sleepInterruptibly)) {
                 throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
             }
+            awaitMembers(context, context.getTableLocks()::abandonGlobalReadLock);
         });
     }
 
@@ -166,9 +173,31 @@ final class TableLockCommands {
         if (!context.getTableLocks().acquireLocks(uses, getTimeout(context), context::sleepInterruptibly)) {
             throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
         }
+        if (!uses.isEmpty()) {
+            awaitMembers(context, context.getTableLocks()::abandonLocks);
+        }
         SessionTransaction transaction = context.getState().getTransaction();
         if (!transaction.isAutocommitted() && context.getTableLocks().hasLocks()) {
             transaction.begin(transaction.getCharacteristics());
+        }
+    }
+
+    /** Waits until the new locks exclude on every node. If the statement fails meanwhile, it runs {@code lockRelease}. */
+    private static void awaitMembers(CommandContext context, Runnable lockRelease) {
+        TransactionManager manager = context.getTransactionManager();
+        boolean isApplied = false;
+        try {
+            isApplied = CatalogPropagation.tryAwaitMembers(manager, interval -> {
+                context.sleepInterruptibly(interval);
+                return manager.isPrimary();
+            });
+        } finally {
+            if (!isApplied) {
+                lockRelease.run();
+            }
+        }
+        if (!isApplied) {
+            throw AppliedState.createNotPrimaryException();
         }
     }
 

@@ -151,9 +151,6 @@ public final class TableLocks {
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */
     public boolean acquireGlobalReadLock(Duration timeout, Consumer<Duration> sleeper) {
         List<String> rowNames = List.of(getRowName(new TableUse(ALL_TABLES, false)));
-        if (globalRow.hasLocks()) {
-            return true;
-        }
         var guard = new RowLockGuard(catalogs.manager(), timeout, sleeper);
         try (var turn = new TableLockTurn(catalogs.manager())) {
             return turn.awaitTurn(List.of(new TableUse(ALL_TABLES, true)), timeout, sleeper)

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param kind like {@code commitsFirst}, a copy from {@code executable}, on which each call would be megamorphic
  * @param derivedTypes the types of the placeholders, if the statement was planned without their values
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
+ * @param needsLatestCommits whether the result depends on the latest version of rows that the statement does not lock, so
+ *     that it needs a read barrier at any position of a transaction
  * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
@@ -44,6 +46,7 @@ public record Plan(
         List<ViewPrivilege> viewPrivileges,
         List<byte[]> descriptorKeys,
         boolean hasLockingRead,
+        boolean needsLatestCommits,
         List<TableUse> tableUses,
         boolean strict,
         long timeoutHintMillis,
@@ -71,6 +74,7 @@ public record Plan(
                 viewPrivileges,
                 descriptorKeys,
                 hasLockingRead,
+                needsLatestCommits,
                 tableUses,
                 strict,
                 timeoutHintMillis,

@@ -16,8 +16,11 @@ import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.expression.ParameterDerivation;
 import io.blipdb.sql.metadata.SystemTables;
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.PlanningSettings;
@@ -51,7 +54,12 @@ final class SessionPlanningContext implements PlanningContext {
     private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
     private final Map<String, SqlType> assignedTypesByVariable = new HashMap<>();
+
+    /** The references to tables without FOR UPDATE, including the target of an UPDATE or DELETE. */
+    private int readTableCount;
+
     private boolean hasLockingRead;
+    private boolean hasSkippingRead;
     private boolean usesOnlyBaseTables = true;
     private boolean dependsOnVariables;
 
@@ -89,6 +97,19 @@ final class SessionPlanningContext implements PlanningContext {
 
     boolean hasLockingRead() {
         return hasLockingRead;
+    }
+
+    /** See {@link Plan#needsLatestCommits}. IGNORE answers a missing parent with a warning. */
+    boolean needsLatestCommits(Statement syntax) {
+        return hasSkippingRead
+                || switch (syntax) {
+                    case WriteStatement.Insert insert ->
+                        insert.duplicateHandling() == DuplicateHandling.IGNORE || readTableCount > 0;
+                    case WriteStatement.Update update -> update.ignore() || readTableCount > 1;
+                    case WriteStatement.Delete delete -> delete.ignore() || readTableCount > 1;
+                    case WriteStatement.LoadData _ -> true;
+                    default -> false;
+                };
     }
 
     List<byte[]> getDescriptorKeys() {
@@ -170,8 +191,9 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     @Override
-    public void recordLockingRead() {
+    public void recordLockingRead(boolean skipsLockedRows) {
         hasLockingRead = true;
+        hasSkippingRead |= skipsLockedRows;
     }
 
     @Override
@@ -238,6 +260,7 @@ final class SessionPlanningContext implements PlanningContext {
         tableNames.add(table);
         if (getCatalog().findTemporaryTable(table) == null) {
             tableUses.add(new TableUse(table, exclusive));
+            readTableCount += exclusive ? 0 : 1;
         }
     }
 }

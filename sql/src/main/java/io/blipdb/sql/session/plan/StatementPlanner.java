@@ -121,6 +121,7 @@ public final class StatementPlanner {
                 context.getViewPrivileges(),
                 context.getDescriptorKeys(),
                 context.hasLockingRead(),
+                context.needsLatestCommits(syntax),
                 context.getTableUses(),
                 settings.sqlMode().isStrict()
                         && (isDefinition
