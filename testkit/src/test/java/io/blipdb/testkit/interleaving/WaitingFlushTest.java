@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that run while FLUSH TABLES WITH READ LOCK waits for a row lock in another table. */
@@ -171,6 +172,43 @@ class WaitingFlushTest {
         assertThat(errorNumber).as("the error of NOWAIT").isZero();
     }
 
+    /** {@code statement} has chosen its locks before {@code change} gives the name {@code ticket} another keyspace. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FLUSH TABLES WITH READ LOCK                     | ALTER TABLE shop.ticket MODIFY id VARCHAR(9)
+            FLUSH TABLES WITH READ LOCK                     | TRUNCATE shop.ticket
+            LOCK TABLES shop.payment READ, shop.ticket READ | ALTER TABLE shop.ticket MODIFY id VARCHAR(9)
+            LOCK TABLES shop.payment READ, shop.ticket READ | RENAME TABLE shop.ticket TO shop.old, shop.job TO shop.ticket
+            """)
+    void writerOfATableThatWasReplacedDuringTheWaitDoesNotFail(String statement, String change) {
+        CompletableFuture<Response> lock = startWaitingStatement(statement);
+        CompletableFuture<Response> replacement = cluster.openConnection(1).submitStatement(change);
+        cluster.runInRealTime(replacement::isDone, Duration.ofMillis(700));
+        cluster.executeStatement(worker, "BEGIN");
+        CompletableFuture<Response> firstWrite = cluster.startStatement(worker, "INSERT INTO shop.ticket VALUES (8)");
+
+        cluster.executeStatement(holder, "COMMIT");
+        cluster.runInRealTime(lock::isDone, Duration.ofMillis(300));
+        assertThat(cluster.waitInRealTime(() -> lock.isDone() || firstWrite.isDone()))
+                .isTrue();
+        boolean isWriterQueued = !firstWrite.isDone();
+        if (isWriterQueued) {
+            finishFlush(lock);
+        }
+
+        assertThat(cluster.awaitResult(firstWrite).errorNumber()).isZero();
+        assertThat(cluster.tryStatement(worker, "INSERT INTO shop.ticket VALUES (9)"))
+                .as("the second write")
+                .isZero();
+        cluster.executeStatement(worker, "COMMIT");
+        if (!isWriterQueued) {
+            assertThat(cluster.waitInRealTime(lock::isDone)).isTrue();
+            finishFlush(lock);
+        }
+        assertThat(cluster.waitInRealTime(replacement::isDone)).isTrue();
+        assertThat(replacement.join().errorNumber()).isZero();
+    }
+
     private void checkQueryWaits(String query, Duration holdTime, CompletableFuture<Response> flush) {
         cluster.executeStatement(worker, "BEGIN");
         CompletableFuture<Response> read = worker.submitStatement(query);
@@ -187,7 +225,11 @@ class WaitingFlushTest {
     }
 
     private CompletableFuture<Response> startFlush() {
-        CompletableFuture<Response> flush = dump.submitStatement("FLUSH TABLES WITH READ LOCK");
+        return startWaitingStatement("FLUSH TABLES WITH READ LOCK");
+    }
+
+    private CompletableFuture<Response> startWaitingStatement(String statement) {
+        CompletableFuture<Response> flush = dump.submitStatement(statement);
         assertThat(cluster.waitUntil(
                         () -> !cluster.getTransactionManager(1).listLockWaits(1).isEmpty()))
                 .isTrue();

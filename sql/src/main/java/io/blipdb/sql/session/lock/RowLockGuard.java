@@ -13,7 +13,9 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -26,6 +28,9 @@ final class RowLockGuard {
     private final Duration timeout;
     private final Consumer<Duration> sleeper;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
+
+    /** The keyspaces that the latest attempt has locked. */
+    private Map<Integer, LockMode> modesByKeyspaceId = Map.of();
 
     /** {@code sleeper} throws if the statement is interrupted. */
     RowLockGuard(TransactionManager manager, Duration timeout, Consumer<Duration> sleeper) {
@@ -43,6 +48,7 @@ final class RowLockGuard {
      * and throws error 1205 after the timeout.
      */
     boolean runAfterRowLocks(List<TableUse> uses, Catalog catalog, BooleanSupplier committer) {
+        modesByKeyspaceId = chooseLocks(uses, catalog);
         boolean hasLocks = false;
         try (Transaction guard = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
             guard.setLockWaitTimeout(getRemainingTime());
@@ -50,7 +56,7 @@ final class RowLockGuard {
                     guard,
                     future -> BlockingTransactions.awaitInterruptibly(future, () -> sleeper.accept(Duration.ZERO)),
                     _ -> {
-                        uses.forEach(use -> lockTable(guard, catalog.getTable(use.table()), use.exclusive()));
+                        modesByKeyspaceId.forEach(guard::lockKeyspace);
                         return true;
                     });
             hasLocks = true;
@@ -66,12 +72,27 @@ final class RowLockGuard {
         }
     }
 
+    /**
+     * Returns whether the running attempt has the locks for {@code uses} in {@code catalog}. A table may have been created,
+     * copied or renamed while it waited.
+     */
+    boolean coversUses(List<TableUse> uses, Catalog catalog) {
+        return modesByKeyspaceId
+                .entrySet()
+                .containsAll(chooseLocks(uses, catalog).entrySet());
+    }
+
     /** The holder of a WRITE lock may change the table's keys, for which it needs the secondary indexes too. */
-    private static void lockTable(Transaction guard, Table table, boolean exclusive) {
-        if (exclusive) {
-            table.listKeyspaceIds().forEach(keyspaceId -> guard.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE));
-        } else {
-            guard.lockKeyspace(table.getPrimaryIndex().keyspaceId(), LockMode.SHARED);
+    private static Map<Integer, LockMode> chooseLocks(List<TableUse> uses, Catalog catalog) {
+        Map<Integer, LockMode> modes = new HashMap<>();
+        for (TableUse use : uses) {
+            Table table = catalog.getTable(use.table());
+            if (use.exclusive()) {
+                table.listKeyspaceIds().forEach(keyspaceId -> modes.put(keyspaceId, LockMode.EXCLUSIVE));
+            } else {
+                modes.putIfAbsent(table.getPrimaryIndex().keyspaceId(), LockMode.SHARED);
+            }
         }
+        return modes;
     }
 }

@@ -294,14 +294,15 @@ public final class TableLocks {
         Catalog catalog = catalogs.cache().getLocalCatalog();
         List<TableUse> uses = useSelector.apply(catalog);
         return areAvailable(uses, catalog)
-                && guard.runAfterRowLocks(uses, catalog, () -> commitLocks(useSelector, rowWriter));
+                && guard.runAfterRowLocks(uses, catalog, () -> commitLocks(useSelector, guard, rowWriter));
     }
 
-    private boolean commitLocks(Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
+    private boolean commitLocks(
+            Function<Catalog, List<TableUse>> useSelector, RowLockGuard guard, Consumer<Transaction> rowWriter) {
         return catalogs.withLockWaitTimeout(GUARDED_EDIT_TIMEOUT).executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             List<TableUse> uses = useSelector.apply(catalog);
-            if (!areAvailable(uses, catalog)) {
+            if (!areAvailable(uses, catalog) || !guard.coversUses(uses, catalog)) {
                 return false;
             }
             uses.forEach(use -> editor.fenceWriters(catalog.getTable(use.table())));
