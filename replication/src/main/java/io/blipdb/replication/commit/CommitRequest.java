@@ -12,9 +12,16 @@ public interface CommitRequest {
     /** Returns whether {@link #encodeWriteset()} is too much work for an event loop. */
     boolean isLarge();
 
-    /** Returns the wait of a large request for its turn among those of all nodes, or null if it needs none. */
+    /** Returns the wait for the locks that must precede the broadcast, or null if there is none. */
     @Nullable
-    CompletableFuture<@Nullable Void> acquireTurn();
+    CompletableFuture<@Nullable Void> acquireLocks();
+
+    /**
+     * Follows a CONFLICT verdict. If the holder of a lock that the request has omitted may be its cause, returns the wait
+     * after which the writeset is submitted again, and otherwise null.
+     */
+    @Nullable
+    CompletableFuture<@Nullable Void> acquireOmittedLocks();
 
     /** Called once. */
     Encoded encodeWriteset();

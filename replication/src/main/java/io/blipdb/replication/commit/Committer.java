@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -83,8 +84,9 @@ public final class Committer {
             CommitRequest request, SharedSnapshot snapshot, Executor executor) {
         var waiter = new Waiter(executor);
         var commit = new PendingCommit(request, snapshot, waiter, ticker.read(), appliedState.getPrimaryLossCount());
-        if (request.isLarge()) {
-            submitAfter(request.acquireTurn(), commit);
+        CompletableFuture<@Nullable Void> lockWait = request.acquireLocks();
+        if (lockWait != null || request.isLarge()) {
+            submitAfter(lockWait, commit);
         } else {
             validateAndBroadcast(commit);
         }
@@ -103,6 +105,11 @@ public final class Committer {
                 commit.finish(seqno, null, completions);
             }
             case CONFLICT -> {
+                CompletableFuture<@Nullable Void> lockWait = commit.getRequest().acquireOmittedLocks();
+                if (lockWait != null) {
+                    submitAfter(lockWait, commit);
+                    return;
+                }
                 Access access = requireNonNull(verdict.failedAccess());
                 validator.recordRangeConflicts(
                         commit.getAccesses(), access, commit.getSnapshot().getSeqno());
@@ -173,16 +180,17 @@ public final class Committer {
         }
     }
 
-    private void submitAfter(@Nullable CompletableFuture<@Nullable Void> turn, PendingCommit commit) {
-        if (turn == null) {
+    private void submitAfter(@Nullable CompletableFuture<@Nullable Void> lockWait, PendingCommit commit) {
+        if (lockWait == null) {
             submitOnWorker(commit);
             return;
         }
-        turn.whenComplete((_, failure) -> {
+        lockWait.whenComplete((_, failure) -> {
             if (failure == null) {
                 submitOnWorker(commit);
             } else {
-                failCommit(commit, failure);
+                failCommit(
+                        commit, failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
             }
         });
     }

@@ -56,6 +56,10 @@ public final class PendingCommit implements TimedBroadcast {
         return initialPrimaryLossCount;
     }
 
+    CommitRequest getRequest() {
+        return request;
+    }
+
     long getStartNanos() {
         return startNanos;
     }

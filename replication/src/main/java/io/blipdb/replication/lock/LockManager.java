@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ public final class LockManager {
         this.contention = contention;
         this.ticker = ticker;
         this.outbox = new LockOutbox(group, ticker);
-        this.requests = new LockRequests(outbox::addCommand, counters, group.getEvictionTimeout(), ticker);
+        this.requests = new LockRequests(outbox, counters, group.getEvictionTimeout(), ticker);
         this.nextOrphanSearchNanos = ticker.read();
         this.takeoverTimer = new TakeoverTimer(group.getEvictionTimeout(), ticker.read());
         this.monitor = new HolderMonitor(group, takeoverTimer, ticker.read());
@@ -195,6 +196,69 @@ public final class LockManager {
                 timeoutNanos);
     }
 
+    /**
+     * Returns whether a statement may be answered before the grant of {@code weakLocks}. It must hold its {@code claims},
+     * which then count as granted for EXCLUSION. The weak insert lock of a generated key serves as one.
+     *
+     * @param isReplay whether the client has its answer already, so that only the commit waits for another holder
+     */
+    public boolean tryOmitWait(LockOwner owner, List<Access> claims, List<Access> weakLocks, boolean isReplay) {
+        if (refusal != null || (!isReplay && weakLocks.stream().anyMatch(lock -> isBlocked(owner, lock)))) {
+            return false;
+        }
+        synchronized (this) {
+            if (!owner.weakLocks.hasRoom(weakLocks) || (owner.weakLocks.isBlocked() && !isReplay)) {
+                return false;
+            }
+            boolean holdsClaim = false;
+            for (Access claim : claims) {
+                if (isHeld(owner, claim)) {
+                    holdsClaim = true;
+                } else if (claim.end() != null
+                        || !owner.weakLocks.containsLock(InsertLocks.createInsertLock(claim.key()))) {
+                    return false;
+                }
+            }
+            if (holdsClaim && !owner.isCopy) {
+                requests.recordGrant(owner, LockPurpose.EXCLUSION);
+            }
+            return true;
+        }
+    }
+
+    /** Requests those of {@code locks} that {@code owner} lacks, without a wait. A copy does so after its takeover. */
+    public void requestWeakLocks(LockOwner owner, List<Access> locks) {
+        List<Access> missingLocks =
+                locks.stream().filter(lock -> !isHeld(owner, lock)).toList();
+        if (!missingLocks.isEmpty() || owner.hasUngrantedWeakLocks()) {
+            synchronized (this) {
+                owner.weakLocks.addLocks(missingLocks);
+                requests.requestWeakLocks(owner, false);
+            }
+            outbox.flushCommands();
+        }
+    }
+
+    /**
+     * Precedes a commit, which makes an unsent weak request needless. Returns whether the commit has to wait, since another
+     * transaction is known to hold or await one of the weak locks.
+     */
+    public synchronized boolean dropWeakRequest(LockOwner owner) {
+        requests.withdrawWeakRequest(owner);
+        return owner.weakLocks.isBlocked()
+                || owner.weakLocks.listLocks().stream().anyMatch(lock -> isBlocked(owner, lock));
+    }
+
+    /** Queues for the ungranted weak locks of {@code owner}. */
+    public CompletableFuture<@Nullable Void> acquireWeakLocks(LockOwner owner, long timeoutNanos) {
+        return sendRequest(
+                owner,
+                List.of(),
+                id -> new LockCommand.Acquire(owner.id, id, owner.identity, false, List.of()),
+                LockPurpose.PROGRESS,
+                timeoutNanos);
+    }
+
     /** Returns those of {@code locks} that {@code owner} lacks, whether or not a pending release takes effect. */
     public List<Access> listNewLocks(LockOwner owner, List<Access> locks) {
         return owner.hasSentCommand
@@ -228,7 +292,12 @@ public final class LockManager {
 
     /** Releases those of {@code locks} that {@code owner} holds, explicitly or implicitly, without a wait. */
     public void releaseUnusedLocks(LockOwner owner, List<Access> locks) {
-        if (locks.isEmpty() || owner.isCopy) {
+        if (locks.isEmpty()) {
+            return;
+        }
+        Set<Access> releasedLocks = Set.copyOf(locks);
+        boolean mayGetGrant = removeWeakLocks(owner, releasedLocks::contains);
+        if (owner.isCopy) {
             return;
         }
         implicitLocks.releaseKeys(
@@ -239,7 +308,6 @@ public final class LockManager {
         if (!owner.hasSentCommand) {
             return;
         }
-        Set<Access> releasedLocks = Set.copyOf(locks);
         if (table.hasHolder(
                 owner.id,
                 holder -> !holder.grantedLocks.isEmpty()
@@ -247,24 +315,44 @@ public final class LockManager {
             // A move finds no holder without locks, which must not count as their loss.
             owner.holdsPromisedLocks = false;
         }
-        List<Access> heldLocks =
-                locks.stream().filter(lock -> table.isHeld(owner.id, lock)).toList();
+        List<Access> heldLocks = locks.stream()
+                .filter(lock -> mayGetGrant || table.isHeld(owner.id, lock))
+                .toList();
         while (!heldLocks.isEmpty()) {
             var _ = releaseProvisionalLocks(owner, heldLocks);
             heldLocks = heldLocks.subList(LockSets.countFittingLocks(heldLocks), heldLocks.size());
         }
     }
 
+    /** Returns whether a weak request of {@code owner} may be in flight or in a queue of the table. */
+    private boolean removeWeakLocks(LockOwner owner, Predicate<Access> isUnused) {
+        if (!owner.hasUngrantedWeakLocks()) {
+            return false;
+        }
+        boolean mayGetGrant;
+        synchronized (this) {
+            boolean isBlocked = owner.weakLocks.isBlocked();
+            requests.removeWeakLocks(owner, isUnused);
+            mayGetGrant = isBlocked || owner.pendingCommandCount > 0;
+        }
+        outbox.flushCommands();
+        return mayGetGrant;
+    }
+
     /** Releases the locks of {@code owner} in {@code keyspaceIds}, and its reservations of counters there, without a wait. */
     public void releaseKeyspaceLocks(LockOwner owner, Collection<Integer> keyspaceIds) {
-        List<Access> locks = table.readTable(current -> Optional.ofNullable(current.findHolder(owner.id)).stream()
+        List<Access> locks;
+        synchronized (this) {
+            locks = new ArrayList<>(owner.weakLocks.listLocks());
+        }
+        locks.addAll(table.readTable(current -> Optional.ofNullable(current.findHolder(owner.id)).stream()
                 .flatMap(holder -> holder.grantedLocks.stream())
                 .map(lock -> lock.access)
-                .filter(lock -> keyspaceIds.contains(Keys.getKeyspaceId(
-                        ReservationLocks.isReservation(lock)
-                                ? ReservationLocks.extractCounterKey(lock).bytes()
-                                : lock.key())))
-                .toList());
+                .toList()));
+        locks.removeIf(lock -> !keyspaceIds.contains(Keys.getKeyspaceId(
+                ReservationLocks.isReservation(lock)
+                        ? ReservationLocks.extractCounterKey(lock).bytes()
+                        : lock.key())));
         releaseUnusedLocks(owner, locks);
     }
 
@@ -304,8 +392,16 @@ public final class LockManager {
         return table.hasConflictingHolder(owner.id, access);
     }
 
-    /** Returns whether {@code owner} holds an explicit lock in {@code keyspaceId}, and no release of it may be pending. */
+    /** Returns whether {@code owner} has a weak lock in {@code keyspaceId}, or an explicit one with no release pending. */
     public boolean holdsLockInKeyspace(LockOwner owner, int keyspaceId) {
+        if (owner.hasUngrantedWeakLocks()) {
+            synchronized (this) {
+                if (owner.weakLocks.listLocks().stream()
+                        .anyMatch(lock -> Keys.getKeyspaceId(lock.key()) == keyspaceId)) {
+                    return true;
+                }
+            }
+        }
         return owner.hasSentCommand
                 && owner.pendingReleaseCount.get() == 0
                 && table.hasHolder(
@@ -398,6 +494,7 @@ public final class LockManager {
     /** See {@link io.blipdb.replication.Transaction#adoptLocks}. */
     public @Nullable CompletableFuture<@Nullable Void> adoptLocks(LockOwner owner) {
         if (!table.hasEarlierAttempt(owner.identity)) {
+            requestWeakLocks(owner, List.of());
             return null;
         }
         return sendTakeover(owner, LockPurpose.PROGRESS)
@@ -428,8 +525,12 @@ public final class LockManager {
         return table.readTable(current -> current.listWaits(maxCount, memberNames));
     }
 
-    public boolean hasExplicitLocks(LockOwner owner) {
-        return owner.holdsPromisedLocks || (owner.hasSentCommand && table.hasHolder(owner.id, _ -> true));
+    /** Precedes the end of a transaction without a writeset. Returns whether it has to {@link #releaseLocks}. */
+    public boolean prepareRelease(LockOwner owner) {
+        boolean mayGetGrant = removeWeakLocks(owner, _ -> true);
+        return mayGetGrant
+                || owner.holdsPromisedLocks
+                || (owner.hasSentCommand && table.hasHolder(owner.id, _ -> true));
     }
 
     /** The future fails if the locks were revoked before. The caller then calls {@link #endTransaction}. */

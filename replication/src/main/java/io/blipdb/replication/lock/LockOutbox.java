@@ -11,11 +11,17 @@ import io.blipdb.replication.metrics.TimedBroadcast;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Broadcasts this node's lock commands in order. Under load, the commands of one interval share an entry. A node that
- * lags stops requesting locks, which it would hold against everyone until it has caught up. Thread-safe.
+ * lags stops requesting locks, which it would hold against everyone until it has caught up.
+ *
+ * <p>Under load, a weak request also stays for half a round, in which its transaction can merge or drop it. The other half
+ * takes it to the sequencer, so it is still ordered within one round. Thread-safe.
  */
 public final class LockOutbox {
     /** With fewer entries in flight, a command is sent at once. */
@@ -45,11 +51,16 @@ public final class LockOutbox {
         }
     }
 
+    record WeakRequest(LockCommand.Request command, long queuedNanos) {}
+
     private final Group group;
     private final Ticker ticker;
 
     /** When each entry in flight was sent. */
     private final Deque<Long> sendTimesNanos = new ArrayDeque<>();
+
+    /** By transaction id. Each follows the {@link #queuedCommands} of its transaction. */
+    private final Map<Long, WeakRequest> weakRequests = new LinkedHashMap<>();
 
     private List<LockCommand> queuedCommands = new ArrayList<>();
     private boolean isSending;
@@ -60,7 +71,21 @@ public final class LockOutbox {
     }
 
     synchronized void addCommand(LockCommand command) {
+        WeakRequest earlier = removeWeakRequest(command.transactionId());
+        if (earlier != null) {
+            queuedCommands.add(earlier.command());
+        }
         queuedCommands.add(command);
+    }
+
+    /** The transaction has no other one in the outbox. */
+    synchronized void addWeakRequest(WeakRequest request) {
+        weakRequests.put(request.command().transactionId(), request);
+    }
+
+    /** Returns null if the transaction has no weak request that can still be withheld. */
+    synchronized @Nullable WeakRequest removeWeakRequest(long transactionId) {
+        return weakRequests.isEmpty() ? null : weakRequests.remove(transactionId);
     }
 
     synchronized void onEntryEnded() {
@@ -87,7 +112,14 @@ public final class LockOutbox {
         if (isSending && !isSender) {
             return List.of();
         }
-        isSending = !queuedCommands.isEmpty() && isDue(ticker.read());
+        isSending = false;
+        if (!queuedCommands.isEmpty() || !weakRequests.isEmpty()) {
+            long nowNanos = ticker.read();
+            if (isDue(nowNanos)) {
+                queueDueWeakRequests(nowNanos);
+                isSending = !queuedCommands.isEmpty();
+            }
+        }
         if (!isSending) {
             return List.of();
         }
@@ -98,6 +130,16 @@ public final class LockOutbox {
             sendTimesNanos.add(entry.broadcastNanos);
         }
         return due;
+    }
+
+    /** A round takes at least as long as the oldest entry has been in flight. */
+    private void queueDueWeakRequests(long nowNanos) {
+        long delayNanos =
+                sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT ? 0 : (nowNanos - sendTimesNanos.getFirst()) / 2;
+        weakRequests
+                .values()
+                .removeIf(request ->
+                        nowNanos - request.queuedNanos() >= delayNanos && queuedCommands.add(request.command()));
     }
 
     /** An entry is no larger than the largest request, since every member holds it as a whole. */

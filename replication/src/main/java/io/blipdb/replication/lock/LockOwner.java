@@ -42,6 +42,8 @@ public final class LockOwner {
     /** The monitor of the {@link ImplicitLocks} guards it. */
     final List<ImplicitLocks.Entry> implicitLocks = new ArrayList<>();
 
+    final WeakLocks weakLocks = new WeakLocks();
+
     OwnerIdentity identity = OwnerIdentity.NONE;
 
     volatile @Nullable Wait wait;
@@ -120,6 +122,11 @@ public final class LockOwner {
     /** Returns whether it was granted a lock for {@link LockPurpose#EXCLUSION}. */
     public boolean holdsPromisedLocks() {
         return holdsPromisedLocks;
+    }
+
+    /** Returns whether a statement was answered with a weak lock that the table has yet to grant. */
+    public boolean hasUngrantedWeakLocks() {
+        return !weakLocks.isEmpty();
     }
 
     /** Returns the lock that waits for the table lock which has ended its latest request, or null. */

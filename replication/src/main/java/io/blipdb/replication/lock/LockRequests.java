@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
@@ -20,8 +21,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class LockRequests {
     /** A transaction that has only read a key, and may never write it, keeps it from the writers for this long. */
     private static final long MAX_UPDATE_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final Consumer<LockCommand> sender;
+    private final LockOutbox outbox;
     private final Counters counters;
     private final Ticker ticker;
 
@@ -52,9 +53,9 @@ final class LockRequests {
     /** The commands in flight that belong to none of {@code owners}. */
     private int pendingMaintenanceCount;
 
-    LockRequests(Consumer<LockCommand> sender, Counters counters, Duration evictionTimeout, Ticker ticker) {
+    LockRequests(LockOutbox outbox, Counters counters, Duration evictionTimeout, Ticker ticker) {
         this.lateGrantAgeNanos = evictionTimeout.toNanos() / 2;
-        this.sender = sender;
+        this.outbox = outbox;
         this.counters = counters;
         this.ticker = ticker;
         this.lastTickNanos = ticker.read();
@@ -70,7 +71,7 @@ final class LockRequests {
 
     void sendMaintenanceCommand(LockCommand command) {
         pendingMaintenanceCount++;
-        sender.accept(command);
+        outbox.addCommand(command);
     }
 
     CompletableFuture<@Nullable Void> sendRequest(
@@ -96,6 +97,44 @@ final class LockRequests {
         }
     }
 
+    /** Requests the weak locks that have no request, or all of them with {@code repeatsRequests}. Nobody awaits the answer. */
+    void requestWeakLocks(LockOwner owner, boolean repeatsRequests) {
+        if (owner.weakLocks.isEmpty() || owner.isCopy || owner.isCommitting || owner.isEnded) {
+            return;
+        }
+        LockOutbox.WeakRequest earlier = withdrawWeakRequest(owner);
+        long requestId = ++lastRequestId;
+        List<Access> locks =
+                repeatsRequests ? owner.weakLocks.assignAllLocks(requestId) : owner.weakLocks.assignNewLocks(requestId);
+        if (!locks.isEmpty()) {
+            var request = new LockCommand.Acquire(owner.id, requestId, owner.identity, false, locks);
+            owner.updateLockNanos = null;
+            counters.increment(Counter.WEAK_LOCK_REQUESTS);
+            recordCommandStart(owner, request);
+            outbox.addWeakRequest(
+                    new LockOutbox.WeakRequest(request, earlier == null ? ticker.read() : earlier.queuedNanos()));
+        }
+    }
+
+    /** Takes the weak request of {@code owner} out of the outbox, and returns it, or null if there is none. */
+    @CanIgnoreReturnValue
+    LockOutbox.@Nullable WeakRequest withdrawWeakRequest(LockOwner owner) {
+        LockOutbox.WeakRequest request = owner.pendingCommandCount == 0 ? null : outbox.removeWeakRequest(owner.id);
+        if (request != null) {
+            owner.pendingCommandCount--;
+            owner.weakLocks.unassignLocks(request.command().requestId());
+            counters.increment(Counter.WITHDRAWN_LOCK_REQUESTS);
+        }
+        return request;
+    }
+
+    /** Forgets the ungranted weak locks that match {@code isUnused}. A request in flight may still get them. */
+    void removeWeakLocks(LockOwner owner, Predicate<Access> isUnused) {
+        if (owner.weakLocks.removeLocks(isUnused) && withdrawWeakRequest(owner) != null) {
+            requestWeakLocks(owner, false);
+        }
+    }
+
     void recordGrant(LockOwner owner, LockPurpose purpose) {
         owner.updateLockNanos = null;
         if (purpose == LockPurpose.EXCLUSION) {
@@ -112,6 +151,8 @@ final class LockRequests {
 
     /** {@code isInTable} was determined after the commands that have ended. */
     void endTransaction(LockOwner owner, boolean isInTable, CompletionBatch completions) {
+        owner.weakLocks.removeLocks(_ -> true);
+        withdrawWeakRequest(owner);
         if (owner.wait != null) {
             cancelWait(owner, completions);
         }
@@ -144,6 +185,7 @@ final class LockRequests {
         recordCommandEnd(command);
         LockOwner owner = owners.get(command.transactionId());
         if (owner != null && command instanceof LockCommand.Request) {
+            owner.weakLocks.recordBlock();
             endWait(owner, AppliedState.createNotPrimaryException(), completions);
         }
     }
@@ -153,6 +195,7 @@ final class LockRequests {
         if (owner == null || owner.isEnded) {
             return;
         }
+        handleWeakLockEvent(owner, event);
         switch (event) {
             case LockEvent.Queued _ -> {
                 counters.increment(Counter.ROW_LOCK_WAITS);
@@ -193,6 +236,25 @@ final class LockRequests {
             }
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
             case LockEvent.LocksLost loss -> handleLockLoss(owner, loss.awaitedLock());
+        }
+    }
+
+    /** A request that has failed is repeated by the next one that can wait, or by the commit, which then report the error. */
+    private void handleWeakLockEvent(LockOwner owner, LockEvent event) {
+        WeakLocks weakLocks = owner.weakLocks;
+        if (weakLocks.isEmpty()) {
+            return;
+        }
+        if (event instanceof LockEvent.Answered answer) {
+            owner.holdsPromisedLocks |= weakLocks.recordGrant(answer.requestId());
+            boolean awaitsOtherAnswer = owner.wait != null && owner.wait.requestId != answer.requestId();
+            if (!awaitsOtherAnswer && weakLocks.hasLockBefore(answer.requestId())) {
+                requestWeakLocks(owner, true);
+            }
+        } else if (event instanceof LockEvent.WaitRevoked && owner.wait == null) {
+            requestWeakLocks(owner, true);
+        } else {
+            weakLocks.recordBlock();
         }
     }
 
@@ -296,7 +358,7 @@ final class LockRequests {
 
     private void sendAwaitedRequest(LockOwner owner, Wait wait) {
         wait.requestId = ++lastRequestId;
-        LockCommand.Request request = wait.requestFactory.apply(wait.requestId);
+        LockCommand.Request request = addWeakLocks(owner, wait.requestFactory.apply(wait.requestId));
         wait.sentNanos = ticker.read();
         wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.isSingleStatement();
         wait.isAnswered = false;
@@ -305,7 +367,31 @@ final class LockRequests {
         sendCommand(owner, request);
     }
 
+    /** An acquisition replaces the wait of an earlier one, so it starts with the weak locks. A mere release must not wait. */
+    private LockCommand.Request addWeakLocks(LockOwner owner, LockCommand.Request request) {
+        if (owner.weakLocks.isEmpty()
+                || !(request instanceof LockCommand.Acquire acquisition)
+                || (request.locks().isEmpty() && request.releasesLocks())) {
+            return request;
+        }
+        withdrawWeakRequest(owner);
+        Set<Access> locks = new LinkedHashSet<>(owner.weakLocks.assignAllLocks(request.requestId()));
+        locks.addAll(request.locks());
+        return new LockCommand.Acquire(
+                owner.id,
+                request.requestId(),
+                acquisition.identity(),
+                acquisition.isInstant(),
+                List.copyOf(locks),
+                request.provisionalLocks());
+    }
+
     private void sendCommand(LockOwner owner, LockCommand command) {
+        recordCommandStart(owner, command);
+        outbox.addCommand(command);
+    }
+
+    private void recordCommandStart(LockOwner owner, LockCommand command) {
         if (!owner.hasSentCommand) {
             owner.hasSentCommand = true;
             owners.put(owner.id, owner);
@@ -314,13 +400,13 @@ final class LockRequests {
         if (command.releasesLocks()) {
             owner.pendingReleaseCount.incrementAndGet();
         }
-        sender.accept(command);
     }
 
     private void failWait(LockOwner owner, TransactionException failure, CompletionBatch completions) {
         if (owner.wait != null) {
             endWait(owner, failure, completions);
             sendCommand(owner, new LockCommand.CancelWait(owner.id));
+            requestWeakLocks(owner, true);
         }
     }
 

@@ -15,7 +15,11 @@ public enum Counter {
     /** Read barriers that this node has sent to its peers. One serves all statements that are waiting. */
     BARRIER_ROUNDS,
     ROW_LOCK_WAITS,
+    /** Lock requests whose answer is awaited. */
     CLUSTER_LOCK_REQUESTS,
+    WEAK_LOCK_REQUESTS,
+    /** Weak requests that were merged into a later one, or dropped, before they were sent. */
+    WITHDRAWN_LOCK_REQUESTS,
     /** Local transactions whose locks were taken while this node was silent or behind. */
     REVOKED_LOCK_HOLDERS,
     /** Reads that waited for an update lock, or for the snapshot that follows it. */

@@ -543,8 +543,7 @@ public final class ReplicatedTransaction implements Transaction {
             discardReads();
         }
         ended = true;
-        commit = new TransactionCommit(
-                services, getData(), settings.getLockOwner(), tag, addsData, keepsLocksAfterFailedCommit);
+        commit = new TransactionCommit(services, getData(), settings, tag, addsData, keepsLocksAfterFailedCommit);
         return commit.submit(requireNonNull(snapshot.detach()), snapshot.getExecutor());
     }
 
@@ -567,7 +566,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     /** The release goes through the log, where a revocation would have preceded it. */
     private CompletableFuture<@Nullable Void> releaseLocksAndClose() {
-        if (!settings.hasLockOwner() || !services.locks().hasExplicitLocks(settings.getLockOwner())) {
+        if (!settings.hasLockOwner() || !services.locks().prepareRelease(settings.getLockOwner())) {
             close();
             return COMPLETED;
         }

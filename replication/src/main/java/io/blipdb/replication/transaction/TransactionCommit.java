@@ -16,6 +16,7 @@ import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +28,28 @@ final class TransactionCommit implements CommitRequest {
     private final TransactionServices services;
     private final TransactionData data;
     private final LockOwner owner;
+    private final long lockWaitTimeoutNanos;
     private final @Nullable CommitTag tag;
     private final boolean addsData;
     private final boolean keepsLocksAfterFailure;
+
+    /** Whether the writeset is broadcast before the grant of its weak locks. */
+    private boolean omitsLocks;
+
     private List<Access> accesses = List.of();
     private CompletableFuture<@Nullable Void> outcome = ReplicatedTransaction.COMPLETED;
 
     TransactionCommit(
             TransactionServices services,
             TransactionData data,
-            LockOwner owner,
+            TransactionSettings settings,
             @Nullable CommitTag tag,
             boolean addsData,
             boolean keepsLocksAfterFailure) {
         this.services = services;
         this.data = data;
-        this.owner = owner;
+        this.owner = settings.getLockOwner();
+        this.lockWaitTimeoutNanos = settings.getLockWaitTimeoutNanos();
         this.tag = tag;
         this.addsData = addsData;
         this.keepsLocksAfterFailure = keepsLocksAfterFailure;
@@ -90,14 +97,57 @@ final class TransactionCommit implements CommitRequest {
         return table.getEncodedBytes() + table.getAccessWeightBytes();
     }
 
-    /** The turn is a lock, so the writeset's commit releases it, and so does the failure of this node. */
     @Override
-    public @Nullable CompletableFuture<@Nullable Void> acquireTurn() {
-        if (!services.resources().getLimits().needsTurn(estimateSizeBytes())) {
+    public @Nullable CompletableFuture<@Nullable Void> acquireLocks() {
+        if (owner.hasUngrantedWeakLocks()) {
+            boolean isBlocked = services.locks().dropWeakRequest(owner);
+            if (data.hasWrites() && (isBlocked || needsLargeWritesetLock())) {
+                return acquireWeakLocks()
+                        .<@Nullable Void>thenCompose(
+                                _ -> requireNonNullElse(acquireLargeWritesetLock(), ReplicatedTransaction.COMPLETED));
+            }
+            omitsLocks = data.hasWrites();
+        }
+        return acquireLargeWritesetLock();
+    }
+
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> acquireOmittedLocks() {
+        if (!omitsLocks) {
             return null;
         }
-        Access turn = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
-        return services.locks().acquireLocks(owner, List.of(turn), List.of(), LockPurpose.PROGRESS, Long.MAX_VALUE);
+        omitsLocks = false;
+        return owner.hasUngrantedWeakLocks() ? acquireWeakLocks() : ReplicatedTransaction.COMPLETED;
+    }
+
+    /** A timeout must not be error 1205, after which a client takes its transaction to be open. */
+    private CompletableFuture<@Nullable Void> acquireWeakLocks() {
+        owner.setCommitting(false);
+        return services.locks().acquireWeakLocks(owner, lockWaitTimeoutNanos).<@Nullable Void>handle((_, failure) -> {
+            if (failure instanceof TransactionException exception
+                    && exception.getReason() == TransactionException.Reason.LOCK_WAIT_TIMEOUT) {
+                throw new TransactionException(
+                        TransactionException.Reason.DEADLOCK, "The commit has timed out in the wait for a row lock");
+            }
+            if (failure != null) {
+                throw new CompletionException(failure);
+            }
+            owner.setCommitting(true);
+            return null;
+        });
+    }
+
+    private boolean needsLargeWritesetLock() {
+        return isLarge() && services.resources().getLimits().needsTurn(estimateSizeBytes());
+    }
+
+    /** It is an ordinary lock, so the writeset's commit releases it, and so does the failure of this node. */
+    private @Nullable CompletableFuture<@Nullable Void> acquireLargeWritesetLock() {
+        if (!needsLargeWritesetLock()) {
+            return null;
+        }
+        Access lock = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
+        return services.locks().acquireLocks(owner, List.of(lock), List.of(), LockPurpose.PROGRESS, Long.MAX_VALUE);
     }
 
     @Override

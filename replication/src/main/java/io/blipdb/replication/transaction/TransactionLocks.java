@@ -704,6 +704,7 @@ final class TransactionLocks {
         private final boolean isExecuting;
         private List<Access> reads = concat(claims.readKeys, claims.ranges);
         private List<Access> deferredLocks = List.of();
+        private List<Access> weakLocks = List.of();
         private boolean hasLockedReads;
         private boolean promisesReads;
 
@@ -830,6 +831,10 @@ final class TransactionLocks {
             List<Access> locks = LockSets.coverAccesses(missing);
             reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
             List<Access> request = addReferences(locks);
+            if (excludes && tryOmitWait(request)) {
+                promisesReads &= manager.listNewLocks(owner, reads).isEmpty();
+                return reserveDelta();
+            }
             if (excludes && missing.size() == accesses.size()) {
                 markUpdateLockProvisional(locks);
                 return replaceLocks(request, keys, purpose, () -> lockFurtherInserts(listUnlockedInserts()));
@@ -837,6 +842,28 @@ final class TransactionLocks {
             TransactionSnapshot.Step acquisition =
                     () -> acquireLocks(request, keys, purpose, this::lockRemainingClaims);
             return continueAfter(holdsObsoleteLocks(accesses) ? manager.releaseLocks(owner) : null, acquisition);
+        }
+
+        /** Returns whether the write claims nothing that it does not hold, so that {@code request} has only weak locks. */
+        private boolean tryOmitWait(List<Access> request) {
+            StatementKind kind = settings.getStatementKind();
+            if ((kind != StatementKind.WRITE && !kind.isAppend())
+                    || !provisionalLocks.isEmpty()
+                    || claims.locksTables
+                    || isExecuting
+                    || locksPlainReads()
+                    || Math.max(claims.writtenKeys.size(), claims.insertedKeys.size()) + claims.indexEntries.size()
+                            > InsertLocks.MAX_GUARANTEED_COUNT
+                    || (needsBarrier() && !settings.ignoresOpenInserts())) {
+                return false;
+            }
+            List<Access> claimedLocks =
+                    kind.isAppend() ? reads : concat(reads, concat(claims.writtenKeys, claims.insertedKeys));
+            if (!manager.tryOmitWait(owner, claimedLocks, request, settings.ignoresOpenInserts())) {
+                return false;
+            }
+            weakLocks = request;
+            return true;
         }
 
         /**
@@ -926,7 +953,9 @@ final class TransactionLocks {
                 return reserveDelta();
             }
             List<Access> locks = LockSets.coverAccesses(claims.insertedKeys.subList(0, 1));
-            return acquireLocks(locks, locks, LockPurpose.PROGRESS, this::reserveDelta);
+            return settings.getStatementKind().isAppend() && tryOmitWait(locks)
+                    ? reserveDelta()
+                    : acquireLocks(locks, locks, LockPurpose.PROGRESS, this::reserveDelta);
         }
 
         private CompletableFuture<@Nullable Void> reserveDelta() {
@@ -940,7 +969,8 @@ final class TransactionLocks {
         private CompletableFuture<@Nullable Void> lockImplicitly() {
             List<Access> keys = hasLockedReads ? claims.writtenKeys : concat(claims.readKeys, claims.writtenKeys);
             List<Access> ranges = hasLockedReads ? List.of() : claims.ranges;
-            if (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty()) {
+            if ((hasLockedReads && !weakLocks.isEmpty())
+                    || (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty())) {
                 return lockDeferredParents();
             }
             boolean keepsLocks = !isOnlyStatement || isExecuting || statement.hasWrites();
@@ -973,9 +1003,22 @@ final class TransactionLocks {
             return acquireLocks(deferredLocks, List.of(), LockPurpose.EXCLUSION, this::awaitBarrier);
         }
 
-        /** "No row" and "no parent" may end a transaction without a certification, so they need a barrier of their own. */
+        /**
+         * "No row" and "no parent" may end a transaction without a certification, and a write reads its sources at their
+         * latest versions. A parent that exists is left to its weak lock.
+         */
+        private boolean needsBarrier() {
+            if (snapshot.needsBarrier() || hasBarrier) {
+                return snapshot.needsBarrier();
+            }
+            return !claims.absentParentKeys.isEmpty()
+                    || (claims.hasCurrentPlainReads && !listPlainReads().isEmpty())
+                    || !statement.hasOwnWrites()
+                    || claims.currentReads.stream().anyMatch(read -> read.kind() != AccessKind.REFERENCE);
+        }
+
         private CompletableFuture<@Nullable Void> awaitBarrier() {
-            if (!snapshot.needsBarrier() && (hasBarrier || statement.hasOwnWrites())) {
+            if (!needsBarrier()) {
                 return awaitParents(this::validateClaims);
             }
             hasBarrier = true;
@@ -1077,6 +1120,9 @@ final class TransactionLocks {
             holdsOnlyUnconfirmedLocks = false;
             if (promisesReads) {
                 claims.recordPromise();
+            }
+            if (!weakLocks.isEmpty()) {
+                manager.requestWeakLocks(owner, weakLocks);
             }
             deferredParents.recordConfirmation();
             discardClaims();

@@ -63,4 +63,11 @@ public record SchemaChange(
     public int getGroupId() {
         return migrationId == null ? id : migrationId;
     }
+
+    /** Returns whether {@code table} has a pending change that replaces its AUTO_INCREMENT counter. */
+    public static boolean replacesCounter(Table table) {
+        SchemaChange change = table.getPendingChange();
+        return change != null
+                && change.target().autoIncrementId() != table.getDefinition().autoIncrementId();
+    }
 }

@@ -230,10 +230,15 @@ final class SqlCluster implements AutoCloseable {
                 cluster);
     }
 
+    /** Cuts a node off until the returned action runs. */
+    Runnable isolateNode(int nodeId) {
+        return new NetworkFaults(cluster).isolateNode(cluster.getNode(nodeId));
+    }
+
     /** Cuts a node off until it has left the primary component. The returned action lets it rejoin. */
     Runnable evictNode(int nodeId) {
         SimulatedNode node = cluster.getNode(nodeId);
-        Runnable repair = new NetworkFaults(cluster).isolateNode(node);
+        Runnable repair = isolateNode(nodeId);
         Progress.awaitCondition(scheduler, "the isolated node is not primary", () -> !node.isPrimary(), cluster);
         return () -> {
             repair.run();

@@ -72,7 +72,7 @@ class StatementRoundsTest {
                 0 1 0 SELECT * FROM seats WHERE event_id = 1 AND number BETWEEN 1 AND 2 AND booking_id IS NULL FOR UPDATE
                 0 0 0 UPDATE seats SET booking_id = 10 WHERE event_id = 1 AND number BETWEEN 1 AND 2
                 0 1 0 INSERT INTO bookings VALUES (10, 10, 10, 0)
-                0 1 0 INSERT INTO ledger (booking_id) VALUES (10)
+                0 0 0 INSERT INTO ledger (booking_id) VALUES (10)
                 0 1 0 COMMIT
                 """);
     }
@@ -85,7 +85,7 @@ class StatementRoundsTest {
                 0 1 0 UPDATE seats SET booking_id = 1 WHERE event_id = 2 AND number BETWEEN 1 AND 2
                 0 0 0 UPDATE bookings SET status = 1 WHERE id = 1
                 0 1 0 INSERT INTO tickets VALUES (1, 1), (1, 2)
-                0 1 0 INSERT INTO ledger (booking_id) VALUES (1)
+                0 0 0 INSERT INTO ledger (booking_id) VALUES (1)
                 0 1 0 COMMIT
                 """);
     }
@@ -98,7 +98,7 @@ class StatementRoundsTest {
                 0 0 0 SELECT * FROM seats WHERE event_id = 3 AND number = 1
                 0 0 0 SAVEPOINT s
                 0 1 0 SELECT * FROM seats WHERE event_id = 3 AND number = 1 FOR UPDATE
-                0 1 0 INSERT INTO orders (event_id) VALUES (3)
+                0 0 0 INSERT INTO orders (event_id) VALUES (3)
                 0 0 0 UPDATE seats SET booking_id = 3 WHERE event_id = 3 AND number = 1
                 0 0 0 RELEASE SAVEPOINT s
                 0 0 0 SELECT * FROM seats WHERE event_id = 3

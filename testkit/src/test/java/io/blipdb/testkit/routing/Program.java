@@ -15,6 +15,8 @@ final class Program {
             CREATE DATABASE test; USE test;
             CREATE TABLE effect (id INT PRIMARY KEY, execution_count INT);
             CREATE TABLE account (id INT PRIMARY KEY, balance INT);
+            CREATE TABLE entry (id BIGINT AUTO_INCREMENT PRIMARY KEY, effect_id INT, account_id INT, KEY (effect_id),
+              FOREIGN KEY (account_id) REFERENCES account (id)) AUTO_INCREMENT 1000;
             INSERT INTO account VALUES (0, 0), (1, 0), (2, 0)""";
 
     enum Kind {
@@ -28,7 +30,7 @@ final class Program {
         SNAPSHOT_QUERY
     }
 
-    /** What one transaction writes: a row of {@code effect} for each id, and 1 to the balances for each deposit. */
+    /** What one transaction writes: a row of {@code effect} or {@code entry} for each id, and 1 to the balances for each deposit. */
     record Effect(List<Integer> rowIds, int depositCount) {
         static final Effect NONE = new Effect(List.of(), 0);
     }
@@ -71,7 +73,7 @@ final class Program {
         List<Integer> rowIds = new ArrayList<>();
         int depositCount = 0;
         for (int count = random.nextInt(1, 5); count > 0; count--) {
-            switch (random.nextInt(7)) {
+            switch (random.nextInt(9)) {
                 case 0 -> {
                     addQuery(steps, formatDeposit(chooseAccount()));
                     depositCount++;
@@ -89,6 +91,14 @@ final class Program {
                 case 2 -> steps.add(new Step(Kind.PING, "", Effect.NONE));
                 case 3 -> steps.add(createCounterQuery());
                 case 4 -> addQuery(steps, "SELECT SUM(balance) FROM account");
+                case 5, 6 -> {
+                    // All its locks are weak.
+                    rowIds.add(++lastRowId);
+                    addQuery(
+                            steps,
+                            "INSERT INTO entry (effect_id, account_id) VALUES (%d, %d)"
+                                    .formatted(lastRowId, chooseAccount()));
+                }
                 default -> {
                     steps.add(createInsert(steps, false));
                     rowIds.add(lastRowId);

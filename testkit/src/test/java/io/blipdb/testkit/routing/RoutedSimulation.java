@@ -81,11 +81,12 @@ final class RoutedSimulation implements AutoCloseable {
         routers.set(index, new SimulatedRouter("router" + index, cluster, sinkDecorator));
     }
 
-    /** The locking read also shows that no ended session has kept a lock. */
+    /** The locking reads also show that no ended session has kept a lock. */
     private void checkEffects() {
         List<String> values = executeSql("""
                 SELECT SUM(balance) FROM test.account FOR UPDATE;
-                SELECT CONCAT(id, ' ', execution_count) FROM test.effect""");
+                SELECT CONCAT(id, ' ', execution_count) FROM test.effect;
+                SELECT CONCAT(effect_id, ' ', COUNT(*)) FROM test.entry GROUP BY effect_id FOR UPDATE""");
         Map<Integer, Integer> executionCountByRowId = values.stream()
                 .skip(1)
                 .map(row -> row.split(" ", -1))

@@ -154,13 +154,29 @@ final class SimulatedClient implements ClientLink {
         } else if (expected == Expected.ROW && header != EOF_HEADER) {
             values.add(payload.readCharSequence(header, UTF_8).toString());
         } else {
-            // Two bytes precede the status: the warnings of an EOF packet, or the small counts of an OK packet.
+            // The status follows the warnings of an EOF packet, or the row count and insert id of an OK packet.
+            if (header == EOF_HEADER || isPreparing) {
+                payload.skipBytes(2);
+            } else {
+                skipLengthEncodedInteger(payload);
+                skipLengthEncodedInteger(payload);
+            }
             successCount++;
             expected = Expected.RESULT;
-            if (isPreparing || (payload.skipBytes(2).readUnsignedShortLE() & MORE_RESULTS_STATUS) == 0) {
+            if (isPreparing || (payload.readUnsignedShortLE() & MORE_RESULTS_STATUS) == 0) {
                 finishResponse(0, "");
             }
         }
+    }
+
+    private static void skipLengthEncodedInteger(ByteBuf payload) {
+        payload.skipBytes(
+                switch (payload.readUnsignedByte()) {
+                    case 0xFC -> 2;
+                    case 0xFD -> 3;
+                    case 0xFE -> 8;
+                    default -> 0;
+                });
     }
 
     private void sendLogin() {

@@ -32,13 +32,17 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
     private SchemaChanges() {}
 
-    /** Applies {@code change} at once if no row needs a visit, and returns false. Otherwise records it as pending. */
+    /**
+     * Records {@code change} as pending if it visits rows or lowers the AUTO_INCREMENT counter. Otherwise applies it at once, and
+     * returns false.
+     */
     public static boolean startChange(CatalogEditor editor, Table table, SchemaChange change) {
         Table changingTable = new Table(table.getDefinition().withPendingChange(change));
         new TableEdits(editor).validateTable(new Table(change.target()));
-        Progress.Phase phase =
-                new ChangePlan(changingTable, editor.getOriginalCatalog()).skipEmptyPhases(Progress.Phase.BACKFILL);
-        if (phase == Progress.Phase.PUBLISH) {
+        Progress.Phase phase = findFirstPhase(editor, table, change);
+        if (phase == Progress.Phase.PUBLISH
+                && !(SchemaChange.replacesCounter(changingTable)
+                        && lowersCounter(editor.getTransaction(), table, new Table(change.target())))) {
             publishTarget(editor, table, change);
             return false;
         }
@@ -49,6 +53,15 @@ public final class SchemaChanges {
         editor.setLoggedStatement(null);
         Progress.startPhase(phase, 0).writeTo(editor.getTransaction(), change.id());
         return true;
+    }
+
+    public static boolean visitsRows(CatalogEditor editor, Table table, SchemaChange change) {
+        return findFirstPhase(editor, table, change) != Progress.Phase.PUBLISH;
+    }
+
+    private static Progress.Phase findFirstPhase(CatalogEditor editor, Table table, SchemaChange change) {
+        return new ChangePlan(new Table(table.getDefinition().withPendingChange(change)), editor.getOriginalCatalog())
+                .skipEmptyPhases(Progress.Phase.BACKFILL);
     }
 
     /**
@@ -103,12 +116,16 @@ public final class SchemaChanges {
         Transaction transaction = editor.getTransaction();
         byte[] temporaryCounter =
                 transaction.get(RowConverter.getCounterKey(change), ColumnMask.ALL, LockMode.EXCLUSIVE);
-        long oldValue = AutoIncrementCounter.readNextValue(transaction, source, LockMode.PLAIN);
-        long requestedValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN);
-        if (temporaryCounter != null || Long.compareUnsigned(requestedValue, oldValue) < 0) {
+        if (temporaryCounter != null || lowersCounter(transaction, source, target)) {
             editor.lockTable(source);
             advanceCounterPastRows(transaction, target);
         }
+    }
+
+    private static boolean lowersCounter(Transaction transaction, Table source, Table target) {
+        long oldValue = AutoIncrementCounter.readNextValue(transaction, source, LockMode.PLAIN);
+        long requestedValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN);
+        return Long.compareUnsigned(requestedValue, oldValue) < 0;
     }
 
     private static void advanceCounterPastRows(Transaction transaction, Table table) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.replication.StatementKind;
+import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
@@ -34,9 +35,10 @@ public record InsertStatement(
         return autoIncrement != null;
     }
 
+    /** A change that may lower the counter must see the lock of each id that a client has. */
     @Override
     public StatementKind getWriteKind() {
-        if (!generatesAllKeys) {
+        if (!generatesAllKeys || SchemaChange.replacesCounter(writer.getTable())) {
             return StatementKind.WRITE;
         }
         return autoIncrement == null ? StatementKind.APPEND : StatementKind.COUNTED_APPEND;

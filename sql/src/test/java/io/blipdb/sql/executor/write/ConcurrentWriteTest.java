@@ -165,7 +165,8 @@ class ConcurrentWriteTest {
     }
 
     private long getLockRequestCount() {
-        return database.getTransactionManager().getStatus().counters().get("cluster_lock_requests");
+        var counters = database.getTransactionManager().getStatus().counters();
+        return counters.get("cluster_lock_requests") + counters.get("weak_lock_requests");
     }
 
     @Test

@@ -74,9 +74,10 @@ final class ClientTransaction {
             return;
         }
         if (!isAutocommit()) {
-            // The key of a marker is generated, so an insert of that alone claims nothing.
-            StatementKind writeKind =
-                    operation.kind() == Operation.Kind.INSERT ? StatementKind.APPEND : StatementKind.WRITE;
+            // The key of a marker is generated, so an insert of that alone claims nothing. Every second has a weak
+            // lock.
+            StatementKind appendKind = record.getId() % 2 == 0 ? StatementKind.APPEND : StatementKind.COUNTED_APPEND;
+            StatementKind writeKind = operation.kind() == Operation.Kind.INSERT ? appendKind : StatementKind.WRITE;
             transaction.setStatementKind(statement instanceof Statement.Read ? StatementKind.QUERY : writeKind);
         }
         // Any first statement may skip the barrier, although only one that takes a lock gains by it.
