@@ -24,6 +24,7 @@ class ArchitectureTest {
         "io.blipdb.group.order..",
         "io.blipdb.group.membership..",
         "io.blipdb.group.format..",
+        "io.blipdb.group.learner..",
         "io.blipdb.group.state..",
         "io.blipdb.group.protocol.."
     };

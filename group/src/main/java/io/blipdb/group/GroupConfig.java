@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one member.
@@ -13,6 +14,9 @@ import java.util.List;
  * @param handoverTimeout how long the sequencer may be silent or slow before a quorum replaces it
  * @param evictionTimeout how long a member may be unreachable before it leaves the view
  * @param versions what the member advertises; only the simulation of an earlier release changes it
+ * @param learner the local node, if it is no member
+ * @param promotionId 0, unless {@code members} were standbys. All of them then have the same value, which becomes part of the
+ *     id of a new cluster. Once all are present, the longest of their logs becomes its origin.
  */
 public record GroupConfig(
         int localId,
@@ -21,7 +25,9 @@ public record GroupConfig(
         Duration evictionTimeout,
         StartMode startMode,
         BufferLimits bufferLimits,
-        VersionRange versions) {
+        VersionRange versions,
+        @Nullable Learner learner,
+        long promotionId) {
     public static final Duration DEFAULT_HANDOVER_TIMEOUT = Duration.ofMillis(100);
     public static final Duration DEFAULT_EVICTION_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_HANDOVER_TIMEOUT_MILLIS = 40;
@@ -29,7 +35,11 @@ public record GroupConfig(
     public GroupConfig {
         members = Member.validateAll(members);
         checkArgument(
-                members.stream().anyMatch(member -> member.id() == localId), "localId %s is not in members", localId);
+                learner == null
+                        ? members.stream().anyMatch(member -> member.id() == localId)
+                        : learner.getId() == localId,
+                "localId %s is not in members",
+                localId);
         checkArgument(
                 handoverTimeout.toMillis() >= MIN_HANDOVER_TIMEOUT_MILLIS,
                 "handoverTimeout must be at least %s ms, got %s ms",
@@ -48,7 +58,16 @@ public record GroupConfig(
             Duration handoverTimeout,
             Duration evictionTimeout,
             StartMode startMode) {
-        this(localId, members, handoverTimeout, evictionTimeout, startMode, BufferLimits.MAX, VersionRange.SUPPORTED);
+        this(
+                localId,
+                members,
+                handoverTimeout,
+                evictionTimeout,
+                startMode,
+                BufferLimits.MAX,
+                VersionRange.SUPPORTED,
+                null,
+                0);
     }
 
     public static GroupConfig createDefault(int localId, List<Member> members) {

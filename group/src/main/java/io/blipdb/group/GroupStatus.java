@@ -33,7 +33,8 @@ public record GroupStatus(
         boolean throttled,
         List<MemberStatus> members,
         List<MemberStatus> removedMembers,
-        Predicate<Set<Integer>> quorumRule) {
+        Predicate<Set<Integer>> quorumRule,
+        List<LearnerStatus> learners) {
 
     /** Returns the members that may serve clients and apply commits. */
     public List<MemberStatus> listAllMembers() {
@@ -54,4 +55,23 @@ public record GroupStatus(
             long durableSeqno,
             long appliedSeqno,
             VersionRange supportedVersions) {}
+
+    /** Returns {@link #listAllMembers}, and the learners in the same form. */
+    public List<MemberStatus> listAllNodes() {
+        return Stream.concat(listAllMembers().stream(), learners.stream().map(LearnerStatus::toMemberStatus))
+                .toList();
+    }
+
+    /**
+     * One replica or standby, which may be the local node.
+     *
+     * @param lagNanos about how long it takes to apply an entry after its commit; it keeps growing while it is unreachable
+     */
+    public record LearnerStatus(
+            Learner learner, boolean reachable, long durableSeqno, long appliedSeqno, long lagNanos) {
+        public MemberStatus toMemberStatus() {
+            return new MemberStatus(
+                    learner.toMember(), false, reachable, durableSeqno, appliedSeqno, VersionRange.SUPPORTED);
+        }
+    }
 }

@@ -12,10 +12,14 @@ public record Member(int id, String name, String host, int port, String zone, in
     /** Member ids are below this value, so a set of members fits a {@code long}. */
     public static final int ID_LIMIT = Long.SIZE;
 
+    /** The ids from {@link #ID_LIMIT} up to this value belong to {@link Learner}s, so every node id fits a signed byte. */
+    public static final int NODE_ID_LIMIT = 2 * ID_LIMIT;
+
     public static final int MAX_WEIGHT = 255;
 
     public Member {
-        checkArgument(id >= 0 && id < ID_LIMIT, "id of member %s must be 0 to %s, got %s", name, ID_LIMIT - 1, id);
+        checkArgument(
+                id >= 0 && id < NODE_ID_LIMIT, "id of node %s must be 0 to %s, got %s", name, NODE_ID_LIMIT - 1, id);
         checkArgument(
                 weight >= 0 && weight <= MAX_WEIGHT,
                 "weight of member %s must be 0 to %s, got %s",
@@ -29,10 +33,20 @@ public record Member(int id, String name, String host, int port, String zone, in
         Set<Integer> ids = new HashSet<>();
         Set<String> names = new HashSet<>();
         for (Member member : members) {
+            checkArgument(
+                    !isLearnerId(member.id()),
+                    "id of member %s must be 0 to %s, got %s",
+                    member.name(),
+                    ID_LIMIT - 1,
+                    member.id());
             checkArgument(ids.add(member.id()), "duplicate member id %s", member.id());
             checkArgument(names.add(member.name()), "duplicate member name %s", member.name());
         }
         checkArgument(members.stream().anyMatch(member -> member.weight() > 0), "no member has a positive weight");
         return members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
+    }
+
+    public static boolean isLearnerId(int nodeId) {
+        return nodeId >= ID_LIMIT;
     }
 }

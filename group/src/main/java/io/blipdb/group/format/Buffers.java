@@ -43,6 +43,10 @@ final class Buffers {
         return source.get() != 0;
     }
 
+    static void writeEnum(ByteBuffer target, Enum<?> value) {
+        target.put((byte) value.ordinal());
+    }
+
     static <E extends Enum<E>> E readEnum(ByteBuffer source, E[] constants) {
         int ordinal = source.get();
         checkArgument(ordinal >= 0 && ordinal < constants.length, "unknown enum ordinal %s", ordinal);

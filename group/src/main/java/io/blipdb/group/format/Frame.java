@@ -29,6 +29,7 @@ public record Frame(long clusterId, long incarnation, boolean confirmed, Message
         RECONFIGURATION,
         DIRECT,
         PAYLOAD_REQUEST,
-        PAYLOAD_REPLY
+        PAYLOAD_REPLY,
+        LEARNER
     }
 }

@@ -71,6 +71,7 @@ public final class FrameDecoder {
                         source.getLong(),
                         Member.validateAll(MembershipCodec.readMembers(source)),
                         source.hasRemaining() && Buffers.readBoolean(source));
+            case LEARNER -> LearnerCodec.readMessage(source);
             case DIRECT -> new Message.Direct(Buffers.readEnum(source, Channel.values()), Buffers.readBytes(source));
         };
     }

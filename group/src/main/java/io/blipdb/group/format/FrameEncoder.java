@@ -58,6 +58,10 @@ public final class FrameEncoder {
                         durable);
             case Message.Reconfiguration reconfiguration -> writeReconfiguration(reconfiguration);
             case Message.Direct direct -> writeDirect(direct);
+            case LearnerMessage message -> {
+                byte[] body = LearnerCodec.encodeMessage(message);
+                yield allocateBuffer(Frame.Type.LEARNER, body.length).put(body);
+            }
         };
     }
 

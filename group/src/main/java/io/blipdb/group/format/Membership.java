@@ -1,5 +1,7 @@
 package io.blipdb.group.format;
 
+import io.blipdb.group.Learner;
+import io.blipdb.group.LearnerIdentity;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
@@ -10,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration and the view, as one log entry. Voters take effect when it is appended, the view when it is
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
  * @param removedMembers members that are no longer configured but still hold a vote
  * @param formerMembers the ids that were once configured; recorded from {@link VersionRange#VERSION_4} on
  * @param voterSets one set, or the old and the new one during a change, when a quorum needs both
+ * @param sessions those of members, and then those of replicas
+ * @param roster empty below {@link VersionRange#VERSION_5}
  */
 public record Membership(
         int clusterVersion,
@@ -31,7 +36,8 @@ public record Membership(
         List<VoterSet> voterSets,
         long viewId,
         List<Session> sessions,
-        RollbackEvidence evidence) {
+        RollbackEvidence evidence,
+        LearnerRoster roster) {
     /** The cluster id before the cluster has formed. */
     public static final long NO_CLUSTER = 0;
 
@@ -47,7 +53,8 @@ public record Membership(
                 List.of(VoterSet.createUnassigned(members)),
                 viewId,
                 List.of(),
-                RollbackEvidence.EMPTY);
+                RollbackEvidence.EMPTY,
+                LearnerRoster.EMPTY);
     }
 
     public boolean isJoint() {
@@ -172,7 +179,8 @@ public record Membership(
                 voterSets,
                 viewId,
                 sessions,
-                evidence);
+                evidence,
+                roster);
         boolean hasUnrecordedChanges = changed.isGrowthLimited() && !isGrowthLimited() && configurationVersion > 0;
         return hasUnrecordedChanges ? changed.withVoterHistory(VoterHistory.UNRECORDED) : changed;
     }
@@ -188,7 +196,8 @@ public record Membership(
                 voterSets,
                 viewId,
                 sessions,
-                evidence);
+                evidence,
+                roster);
     }
 
     public Membership withMembers(List<Member> newMembers) {
@@ -205,7 +214,8 @@ public record Membership(
                         voterSets,
                         viewId,
                         sessions,
-                        evidence)
+                        evidence,
+                        roster)
                 .withVoterSets(voterSets)
                 .withFormerMembers(removed.stream().map(member -> new FormerMember(member.id(), member.name())));
     }
@@ -242,7 +252,8 @@ public record Membership(
                 voterSets,
                 viewId,
                 sessions,
-                evidence);
+                evidence,
+                roster);
     }
 
     public Membership withVoterSets(List<VoterSet> newSets) {
@@ -259,7 +270,8 @@ public record Membership(
                 newSets,
                 viewId,
                 sessions,
-                evidence);
+                evidence,
+                roster);
     }
 
     public Membership withNextView(List<Session> newSessions) {
@@ -273,7 +285,8 @@ public record Membership(
                 voterSets,
                 viewId + 1,
                 newSessions,
-                evidence);
+                evidence,
+                roster);
     }
 
     public Membership withVoterHistory(VoterHistory history) {
@@ -296,6 +309,52 @@ public record Membership(
                 voterSets,
                 viewId,
                 sessions,
-                newEvidence);
+                newEvidence,
+                roster);
+    }
+
+    public Membership withRoster(LearnerRoster newRoster) {
+        return new Membership(
+                clusterVersion,
+                clusterId,
+                configurationVersion,
+                members,
+                removedMembers,
+                formerMembers,
+                voterSets,
+                viewId,
+                sessions,
+                evidence,
+                newRoster);
+    }
+
+    /** Returns the membership with which {@code newMembers} continue this log as another cluster. */
+    public Membership createSuccessor(long newClusterId, List<Member> newMembers) {
+        return createUnformed(newClusterId, newMembers, viewId + 1)
+                .withClusterVersion(clusterVersion)
+                .withRoster(roster.withoutLearners());
+    }
+
+    /** Returns why the learner with {@code identity} must not follow this cluster, or null. */
+    public @Nullable String findLearnerConflict(LearnerIdentity identity) {
+        if (roster.isRegistered(identity)) {
+            return null;
+        }
+        if (roster.isRevoked(identity)) {
+            return "%s %s was removed, which revoked its certificate; generate a new directory with `blipdb config add-%s`"
+                    .formatted(identity.role(), identity.name(), identity.role());
+        }
+        if (clusterVersion < VersionRange.VERSION_5) {
+            return "a %s cannot join at cluster version %d; finish the upgrade first"
+                    .formatted(identity.role(), clusterVersion);
+        }
+        return Stream.concat(
+                        listAllMembers().stream(), roster.learners().stream().map(Learner::toMember))
+                .filter(node -> node.id() == identity.id() || node.name().equals(identity.name()))
+                .findFirst()
+                .map(node ->
+                        "the name or the id %d of %s %s is in use by the node %s with id %d; remove that with `blipdb member remove`"
+                                .formatted(identity.id(), identity.role(), identity.name(), node.name(), node.id()))
+                .orElse(null);
     }
 }

@@ -35,6 +35,9 @@ public final class MembershipCodec {
         if (hasEvidence(membership)) {
             membership.evidence().writeTo(target, membership.clusterVersion());
         }
+        if (hasRoster(membership)) {
+            LearnerCodec.writeRoster(target, membership.roster());
+        }
         return target.array();
     }
 
@@ -55,7 +58,8 @@ public final class MembershipCodec {
                 Buffers.readList(source, () -> readVoterSet(source)),
                 source.getLong(),
                 Buffers.readList(source, () -> new Session(source.get(), source.getLong(), source.getLong())),
-                source.hasRemaining() ? RollbackEvidence.readFrom(source, clusterVersion) : RollbackEvidence.EMPTY);
+                source.hasRemaining() ? RollbackEvidence.readFrom(source, clusterVersion) : RollbackEvidence.EMPTY,
+                source.hasRemaining() ? LearnerCodec.readRoster(source) : LearnerRoster.EMPTY);
     }
 
     static void writeMembers(ByteBuffer target, List<Member> members) {
@@ -95,7 +99,11 @@ public final class MembershipCodec {
 
     private static boolean hasEvidence(Membership membership) {
         return membership.clusterVersion() >= VersionRange.VERSION_4
-                && !membership.evidence().equals(RollbackEvidence.EMPTY);
+                && (!membership.evidence().equals(RollbackEvidence.EMPTY) || hasRoster(membership));
+    }
+
+    private static boolean hasRoster(Membership membership) {
+        return !membership.roster().equals(LearnerRoster.EMPTY);
     }
 
     private static void writeVoterSet(ByteBuffer target, VoterSet set) {
@@ -125,6 +133,9 @@ public final class MembershipCodec {
         }
         if (hasEvidence(membership)) {
             sizeBytes += membership.evidence().getSizeBytes(membership.clusterVersion());
+        }
+        if (hasRoster(membership)) {
+            sizeBytes += LearnerCodec.getSizeBytes(membership.roster());
         }
         return sizeBytes + getMembersSizeBytes(membership.members()) + getMembersSizeBytes(membership.removedMembers());
     }

@@ -6,7 +6,22 @@ import io.blipdb.group.log.LogEntry;
 import java.util.List;
 
 /** A message between members. Any of them may be lost, duplicated, delayed or reordered. */
-public sealed interface Message {
+public sealed interface Message
+        permits LearnerMessage,
+                Message.Heartbeat,
+                Message.Acknowledgement,
+                Message.Submission,
+                Message.SubmissionReply,
+                Message.Entries,
+                Message.Fetch,
+                Message.PayloadRequest,
+                Message.PayloadReply,
+                Message.PreVote,
+                Message.PreVoteGrant,
+                Message.BarrierRequest,
+                Message.BarrierReply,
+                Message.Reconfiguration,
+                Message.Direct {
     /**
      * The periodic status.
      *

@@ -59,6 +59,7 @@ public final class Departure {
         Membership membership = replica.getMembership();
         return replica.isMembershipCommitted()
                 && membership.getSession(context.config().localId()).sessionId() == Session.NONE
-                && (!replica.getRole().claimsEpoch() || membership.sessions().isEmpty());
+                && (!replica.getRole().claimsEpoch()
+                        || membership.getView().listIdsWithoutReplicas().isEmpty());
     }
 }

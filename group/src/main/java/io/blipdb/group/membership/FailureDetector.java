@@ -23,6 +23,7 @@ public final class FailureDetector {
     private long unreachableMask;
     private long accusedMask;
     private long everReachedMask;
+    private boolean credible;
 
     public FailureDetector(NodeContext context) {
         this.context = context;
@@ -42,6 +43,11 @@ public final class FailureDetector {
         accusedMask = memberMask;
     }
 
+    /** Returns whether this member has had a quorum for long enough that a silence is the silent node's fault. */
+    public boolean isCredible() {
+        return credible;
+    }
+
     boolean hasLostQuorum() {
         return clock.hasElapsed(quorumContactNanos, timeouts.evictionNanos());
     }
@@ -49,7 +55,7 @@ public final class FailureDetector {
     public void onTick() {
         quorumContactNanos = Math.max(quorumContactNanos, context.peers().findQuorumValue(Peer::getContactNanos));
         // A member that was itself cut off accuses nobody until its other links have had time to return.
-        boolean credible = quorumTimer.hasHeld(
+        credible = quorumTimer.hasHeld(
                 !clock.hasElapsed(quorumContactNanos, timeouts.contactNanos()), timeouts.contactNanos());
         unreachableMask = 0;
         for (Peer peer : context.peers().getRemotes()) {

@@ -1,5 +1,6 @@
 package io.blipdb.group.membership;
 
+import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
@@ -15,6 +16,7 @@ import io.blipdb.group.state.Replica;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +32,11 @@ public final class MembershipPlanner {
     private final VoterPlanner voterPlanner;
     private final GrowthLimiter growthLimiter;
     private final EvidencePlanner evidencePlanner;
+    private final LearnerPlanner learnerPlanner;
     private final ConditionTimer settleTimer;
 
-    public MembershipPlanner(NodeContext context, Sequencer sequencer) {
+    public MembershipPlanner(NodeContext context, Sequencer sequencer, LearnerPlanner learnerPlanner) {
+        this.learnerPlanner = learnerPlanner;
         this.context = context;
         this.replica = context.replica();
         this.peers = context.peers();
@@ -91,6 +95,10 @@ public final class MembershipPlanner {
         if (!planned.equals(current)) {
             return membership.withVoterSets(List.of(current, planned));
         }
+        Membership withLearners = learnerPlanner.planRoster(membership);
+        if (!withLearners.equals(membership)) {
+            return withLearners;
+        }
         List<Session> sessions = planSessions(membership);
         return settleTimer.hasHeld(
                         !sessions.equals(membership.sessions()),
@@ -115,17 +123,22 @@ public final class MembershipPlanner {
     private List<Session> planSessions(Membership membership) {
         List<Session> sessions = new ArrayList<>();
         for (Member member : membership.listAllMembers()) {
-            Session current = membership.getSession(member.id());
-            long sessionId = planSessionId(peers.getPeer(member.id()), current.sessionId());
-            if (sessionId != Session.NONE) {
-                sessions.add(
-                        sessionId == current.sessionId()
-                                ? current
-                                : new Session(member.id(), sessionId, membership.viewId() + 1));
-            }
+            sessions.add(planSession(
+                    membership, member.id(), currentId -> planSessionId(peers.getPeer(member.id()), currentId)));
         }
+        for (Learner learner : membership.roster().learners()) {
+            sessions.add(planSession(
+                    membership, learner.getId(), currentId -> learnerPlanner.planSessionId(learner, currentId)));
+        }
+        sessions.removeIf(session -> session.sessionId() == Session.NONE);
         sessions.sort(Comparator.comparingInt(Session::memberId));
         return sessions;
+    }
+
+    private static Session planSession(Membership membership, int nodeId, LongUnaryOperator sessionIdPlanner) {
+        Session current = membership.getSession(nodeId);
+        long sessionId = sessionIdPlanner.applyAsLong(current.sessionId());
+        return sessionId == current.sessionId() ? current : new Session(nodeId, sessionId, membership.viewId() + 1);
     }
 
     private long planSessionId(Peer peer, long currentSessionId) {

@@ -10,7 +10,7 @@ public final class CachedEntries {
     private CachedEntries() {}
 
     /** Returns a prefix of the inclusive range, ending once {@code maxBytes} is reached; empty if it starts on disk. */
-    static List<LogEntry> readRange(Log log, long fromSeqno, long toSeqno, int maxBytes) {
+    public static List<LogEntry> readRange(Log log, long fromSeqno, long toSeqno, int maxBytes) {
         List<LogEntry> entries = new ArrayList<>();
         long sizeBytes = 0;
         for (long seqno = fromSeqno; seqno <= toSeqno && sizeBytes < maxBytes; seqno++) {

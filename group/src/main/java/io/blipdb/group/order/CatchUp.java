@@ -4,11 +4,13 @@ import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.format.Session;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Keeps the local log as good as the best reachable one. Whatever the sequencer's stream does not supply is fetched, in
  * parallel and at this member's own pace, from the peers that have it.
  */
-public final class CatchUp {
+public final class CatchUp implements LogSources {
+    private static final Comparator<Peer> DONOR_ORDER = Comparator.<Peer, Boolean>comparing(
+                    peer -> peer.getStatus().sessionId() == Session.NONE)
+            .thenComparing(peer -> peer.getStatus().role() == Role.SEQUENCER)
+            .thenComparingLong(peer -> -peer.getStatus().appliedSeqno());
+
     private static final long CAUGHT_UP_ENTRY_COUNT = 2048;
     private static final long CAUGHT_UP_BUFFERED_BYTES = 4 << 20;
 
@@ -63,7 +70,16 @@ public final class CatchUp {
                         < replica.getLast().seqno() + CAUGHT_UP_ENTRY_COUNT;
     }
 
-    /** Returns whether all reachable peers have discarded the next entry. */
+    @Override
+    public List<Integer> listDonorIds(long seqno) {
+        return context.peers().getRemotes().stream()
+                .filter(peer -> peer.isInContact() && peer.getStatus().appliedSeqno() > seqno)
+                .sorted(DONOR_ORDER)
+                .map(Peer::getId)
+                .toList();
+    }
+
+    @Override
     public boolean isBeyondRetention() {
         return beyondRetention;
     }
@@ -97,6 +113,7 @@ public final class CatchUp {
         window.cancelRequests(memberId);
     }
 
+    @Override
     public void onFullCopyInstalled() {
         unavailableTimer.reset();
         beyondRetention = false;

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the view and its counter is the next one, which gives exactly-once, FIFO and same-view delivery.
  */
 final class DeliveryFilter {
-    private final long[] joinViewIds = new long[Member.ID_LIMIT];
-    private final long[] counters = new long[Member.ID_LIMIT];
+    private final long[] joinViewIds = new long[Member.NODE_ID_LIMIT];
+    private final long[] counters = new long[Member.NODE_ID_LIMIT];
     /** By origin id, oldest first. */
     private final LinkedHashMap<Integer, PartialMessage> partialMessages = new LinkedHashMap<>();
 
@@ -121,7 +121,7 @@ final class DeliveryFilter {
         Membership previous = membership;
         encodedMembership = entry.payload();
         membership = MembershipCodec.decode(encodedMembership);
-        for (int memberId = 0; memberId < Member.ID_LIMIT; memberId++) {
+        for (int memberId = 0; memberId < Member.NODE_ID_LIMIT; memberId++) {
             long joinViewId = membership.getSession(memberId).joinViewId();
             if (joinViewId != joinViewIds[memberId]) {
                 joinViewIds[memberId] = joinViewId;

@@ -1,5 +1,7 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.format.Status;
+
 /** The bits of {@link Status#fitness}, and the one score by which elections and resignations compare members. */
 public final class Fitness {
     static final int CENTRAL = 1;
@@ -22,7 +24,7 @@ public final class Fitness {
         return 2 * (fitness & ~STEADY) + ((fitness & STEADY) == 0 ? 0 : 1);
     }
 
-    static boolean isReliableSender(int fitness) {
+    public static boolean isReliableSender(int fitness) {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
     }
 
@@ -38,7 +40,7 @@ public final class Fitness {
         return (fitness & VOTING) != 0;
     }
 
-    static boolean isLeaving(int fitness) {
+    public static boolean isLeaving(int fitness) {
         return (fitness & STAYING) == 0;
     }
 

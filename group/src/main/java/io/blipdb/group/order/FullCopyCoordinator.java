@@ -6,47 +6,35 @@ import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.format.ResumePoint;
-import io.blipdb.group.format.Role;
-import io.blipdb.group.format.Session;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
-import io.blipdb.group.state.Peer;
-import java.util.Comparator;
 import java.util.List;
 
 /** Asks the consumer for a full copy when the logs cannot supply the next entry, and resumes from the result. */
 public final class FullCopyCoordinator {
-    private static final Comparator<Peer> DONOR_ORDER = Comparator.<Peer, Boolean>comparing(
-                    peer -> peer.getStatus().sessionId() == Session.NONE)
-            .thenComparing(peer -> peer.getStatus().role() == Role.SEQUENCER)
-            .thenComparingLong(peer -> -peer.getStatus().appliedSeqno());
 
     private final NodeContext context;
     private final GroupListener listener;
     private final Deliverer deliverer;
-    private final CatchUp catchUp;
+    private final LogSources sources;
     private final IntervalTimer retryTimer;
 
-    public FullCopyCoordinator(NodeContext context, GroupListener listener, Deliverer deliverer, CatchUp catchUp) {
+    public FullCopyCoordinator(NodeContext context, GroupListener listener, Deliverer deliverer, LogSources sources) {
         this.context = context;
         this.listener = listener;
         this.deliverer = deliverer;
-        this.catchUp = catchUp;
+        this.sources = sources;
         this.retryTimer = new IntervalTimer(context.clock(), context.timeouts().settleNanos());
     }
 
     public void onTick() {
-        boolean logExhausted = catchUp.isBeyondRetention()
+        boolean logExhausted = sources.isBeyondRetention()
                 && deliverer.getDeliveredSeqno()
                         >= context.replica().getCommitted().seqno();
         if (deliverer.isSuspended() || !(logExhausted || deliverer.isNextEntryLost())) {
             return;
         }
-        List<Integer> donorIds = context.peers().getRemotes().stream()
-                .filter(peer -> peer.isInContact() && peer.getStatus().appliedSeqno() > deliverer.getDeliveredSeqno())
-                .sorted(DONOR_ORDER)
-                .map(Peer::getId)
-                .toList();
+        List<Integer> donorIds = sources.listDonorIds(deliverer.getDeliveredSeqno());
         if (!donorIds.isEmpty() && retryTimer.tryAcquire()) {
             deliverer.suspend();
             context.events()
@@ -63,7 +51,7 @@ public final class FullCopyCoordinator {
         context.replica()
                 .alignWithStore(ResumePoint.decode(position, context.config().members()));
         deliverer.resumeAfter(position);
-        catchUp.onFullCopyInstalled();
+        sources.onFullCopyInstalled();
         retryTimer.restart();
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * Copies entries between logs. A member may copy from any log that is better than its own, not only the sequencer's: a
  * better log contains every entry that this member has helped to commit.
  */
-final class LogMatcher {
+public final class LogMatcher {
     private LogMatcher() {}
 
     /** Wraps consecutive {@code entries} of the local log in a message. */
@@ -31,7 +31,7 @@ final class LogMatcher {
     /**
      * Appends what is new in {@code source}, which must leave no gap, and removes local entries that conflict with it.
      */
-    static void mergeEntries(Replica replica, Message.Entries source) {
+    public static void mergeEntries(Replica replica, Message.Entries source) {
         if (!source.sourceLast().isAfter(replica.getLast())) {
             return;
         }

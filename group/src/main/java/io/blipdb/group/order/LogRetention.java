@@ -1,8 +1,10 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.format.LearnerMessage.Report;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Session;
+import io.blipdb.group.state.LearnerPeer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.util.HashMap;
@@ -47,6 +49,23 @@ public final class LogRetention {
             // A member of the view would stop serving its clients for a full copy.
             if (context.replica().getMembership().getSession(peer.getId()).sessionId() != Session.NONE) {
                 memberSeqno = Math.min(memberSeqno, peerSeqno);
+            }
+        }
+        for (LearnerPeer learner : context.learners().getAll()) {
+            long learnerSeqno = learner.getProgress().durableSeqno();
+            // Only members hear every replica.
+            if (context.config().learner() == null
+                    && context.replica()
+                                    .getMembership()
+                                    .getSession(learner.getIdentity().id())
+                                    .sessionId()
+                            != Session.NONE) {
+                memberSeqno = Math.min(memberSeqno, learnerSeqno);
+            }
+            Report report = learner.findCurrentReport();
+            if (report != null
+                    && report.subscription().sourceId() == context.config().localId()) {
+                seqno = Math.min(seqno, report.subscription().lastSeqno());
             }
         }
         context.replica().getLog().releaseCached(seqno);

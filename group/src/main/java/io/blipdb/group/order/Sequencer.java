@@ -2,6 +2,7 @@ package io.blipdb.group.order;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.group.Member;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Message;
@@ -9,6 +10,7 @@ import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Session;
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.state.LearnerPeer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
@@ -64,13 +66,16 @@ public final class Sequencer {
 
     private void orderSubmission(Peer origin, Message.Submission submission) {
         long joinViewId = Payloads.getJoinViewId(submission.fragments().getFirst());
+        int statedId = Payloads.getOriginId(submission.fragments().getFirst());
+        // The sender may be the upstream of a replica.
+        int originId = Member.isLearnerId(statedId) ? statedId : origin.getId();
         if (replica.getRole() != Role.SEQUENCER
                 || submission.epoch() != replica.getPromisedEpoch()
-                || !isSessionCurrent(origin, joinViewId)
+                || !isSessionCurrent(originId, joinViewId)
                 || !replica.getDurability().hasCapacity()) {
             return;
         }
-        int originId = origin.getId();
+
         long counter = Math.max(submission.baseCounter() - 1, findOrderedCounter(originId, joinViewId));
         int appendedCount = 0;
         for (byte[] fragment : submission.fragments()) {
@@ -116,13 +121,22 @@ public final class Sequencer {
     }
 
     /** Rejects a frame that was delayed until its origin had given up, even if no view has removed the origin yet. */
-    private boolean isSessionCurrent(Peer origin, long joinViewId) {
-        Session session = replica.getMembership().getSession(origin.getId());
+    private boolean isSessionCurrent(int originId, long joinViewId) {
+        if (Member.isLearnerId(originId)) {
+            LearnerPeer learner = context.learners().findPeer(originId);
+            return learner != null
+                    && isSessionCurrent(originId, joinViewId, learner.getSessionId(), learner.getContactNanos());
+        }
+        Peer origin = context.peers().getPeer(originId);
+        return isSessionCurrent(originId, joinViewId, origin.getStatus().sessionId(), origin.getContactNanos());
+    }
+
+    private boolean isSessionCurrent(int originId, long joinViewId, long reportedSessionId, long contactNanos) {
+        Session session = replica.getMembership().getSession(originId);
         Timeouts timeouts = context.timeouts();
         return session.joinViewId() == joinViewId
-                && session.sessionId() == origin.getStatus().sessionId()
-                && !context.clock()
-                        .hasElapsed(origin.getContactNanos(), timeouts.evictionNanos() - timeouts.handoverNanos());
+                && session.sessionId() == reportedSessionId
+                && !context.clock().hasElapsed(contactNanos, timeouts.evictionNanos() - timeouts.handoverNanos());
     }
 
     private void appendPayload(byte[] payload, boolean multicast) {

@@ -2,10 +2,13 @@ package io.blipdb.group.protocol;
 
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupListener;
+import io.blipdb.group.learner.LearnerGossip;
+import io.blipdb.group.learner.Upstream;
 import io.blipdb.group.membership.ClusterIdGuard;
 import io.blipdb.group.membership.Departure;
 import io.blipdb.group.membership.DiskConfirmation;
 import io.blipdb.group.membership.FailureDetector;
+import io.blipdb.group.membership.LearnerPlanner;
 import io.blipdb.group.membership.MembershipPlanner;
 import io.blipdb.group.membership.PrimaryTracker;
 import io.blipdb.group.membership.Reconfigurer;
@@ -25,6 +28,7 @@ import io.blipdb.group.order.ReadBarrier;
 import io.blipdb.group.order.Sequencer;
 import io.blipdb.group.order.SequencerMonitor;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.transport.LearnerLinks;
 
 /** Wires the parts of one member's protocol core together. */
 final class Components {
@@ -50,8 +54,11 @@ final class Components {
     final MembershipPlanner planner;
     final Reconfigurer reconfigurer;
     final Departure departure;
+    final LearnerGossip learnerGossip;
+    final Upstream upstream;
+    final GroupCore.CommonParts commonParts;
 
-    Components(NodeContext context, GroupListener listener, DeliveryPosition storePosition) {
+    Components(NodeContext context, LearnerLinks learnerLinks, GroupListener listener, DeliveryPosition storePosition) {
         this.context = context;
         this.listener = listener;
         outbox = new Outbox(context, listener);
@@ -73,9 +80,13 @@ final class Components {
         failureDetector = new FailureDetector(context);
         primaryTracker = new PrimaryTracker(context, failureDetector, deliverer, outbox, barrier);
         diskConfirmation = new DiskConfirmation(context, deliverer, primaryTracker);
-        planner = new MembershipPlanner(context, sequencer);
+        LearnerPlanner learnerPlanner = new LearnerPlanner(context, failureDetector::isCredible);
+        planner = new MembershipPlanner(context, sequencer, learnerPlanner);
         reconfigurer = new Reconfigurer(context, deliverer, primaryTracker);
         departure = new Departure(context, outbox, primaryTracker);
+        learnerGossip = new LearnerGossip(context, learnerPlanner, deliverer, learnerLinks);
+        upstream = new Upstream(context, listener, barrier, primaryTracker, learnerGossip);
+        commonParts = new GroupCore.CommonParts(context, outbox, deliverer, retention, fullCopies);
     }
 
     /** A member neither sends nor receives until its incarnation is on disk, or a crash could revive the old one. */

@@ -1,15 +1,13 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Frame;
-import io.blipdb.group.format.FrameDecoder;
+import io.blipdb.group.format.LearnerMessage;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.membership.LaterMemberGuard;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes and checks incoming frames, and routes each message to the component that handles it. */
 final class MessageDispatcher {
@@ -26,7 +24,7 @@ final class MessageDispatcher {
     }
 
     void onFrame(int senderId, ByteBuffer encoded) {
-        Frame frame = decodeFrame(senderId, encoded);
+        Frame frame = context.decodeFrame(senderId, encoded);
         if (frame == null
                 || senderId == context.config().localId()
                 || !components.isIncarnationDurable()
@@ -55,19 +53,6 @@ final class MessageDispatcher {
         }
     }
 
-    private @Nullable Frame decodeFrame(int senderId, ByteBuffer encoded) {
-        try {
-            return FrameDecoder.decode(encoded);
-        } catch (IllegalArgumentException exception) {
-            context.events()
-                    .emit(
-                            GroupEvent.Kind.WARNING,
-                            "dropped a malformed frame from %s: %s"
-                                    .formatted(context.peers().getName(senderId), exception.getMessage()));
-            return null;
-        }
-    }
-
     private void dispatchMessage(Peer sender, Message message, boolean confirmed) {
         switch (message) {
             case Message.Acknowledgement acknowledgement -> sender.recordAcknowledgement(acknowledgement.position());
@@ -81,6 +66,7 @@ final class MessageDispatcher {
             case Message.Direct direct ->
                 components.listener.onDirectMessage(sender.getId(), direct.channel(), direct.payload());
             case Message.Heartbeat heartbeat -> onHeartbeat(sender, heartbeat, confirmed);
+            case LearnerMessage learnerMessage -> components.upstream.onMemberMessage(sender, learnerMessage);
             case Message.SubmissionReply reply -> components.outbox.onSubmissionReply(reply);
             case Message.Fetch fetch -> components.fetchServer.onFetch(sender, fetch);
             case Message.PayloadRequest request -> components.fetchServer.onPayloadRequest(sender, request);

@@ -1,16 +1,19 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.GroupEvent;
+import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.transport.LearnerLinks;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Drives the components in a fixed order. Work that benefits from batching is done in {@link #flushOutput}. */
-final class ProtocolCore implements HostedProtocol {
+final class ProtocolCore implements GroupCore {
     /** Each hint costs one fsync, and a reboot forgets which entries were committed since the last one. */
     private static final long COMMIT_HINT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -28,7 +31,8 @@ final class ProtocolCore implements HostedProtocol {
         this.context = components.context;
         this.heartbeats = new HeartbeatSender(components);
         this.dispatcher = new MessageDispatcher(components, heartbeats);
-        this.statusPublisher = new StatusPublisher(components, statusConsumer);
+        this.statusPublisher = new StatusPublisher(
+                components.commonParts, new MemberStatusSource(components), components.listener, statusConsumer);
         this.batchingPolicy = new BatchingPolicy(readTotals());
         this.commitHintTimer = new IntervalTimer(context.clock(), COMMIT_HINT_INTERVAL_NANOS);
         this.housekeepingTimer =
@@ -37,6 +41,39 @@ final class ProtocolCore implements HostedProtocol {
 
     Components getComponents() {
         return components;
+    }
+
+    @Override
+    public CommonParts getCommonParts() {
+        return components.commonParts;
+    }
+
+    @Override
+    public void requestBarrier(BarrierCallback callback) {
+        if (components.primaryTracker.isPrimary()) {
+            components.barrier.addRequest(callback);
+        } else {
+            callback.onNonPrimary();
+        }
+    }
+
+    @Override
+    public void sendDirect(int nodeId, Message.Direct message) {
+        if (components.isIncarnationDurable()) {
+            context.messenger().sendMessage(nodeId, message);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> startLeaving() {
+        return components.departure.startLeaving();
+    }
+
+    @Override
+    public void onLearnerFrame(LearnerLinks.Downlink link, ByteBuffer frame) {
+        if (components.isIncarnationDurable()) {
+            components.upstream.onLearnerFrame(link, frame);
+        }
     }
 
     @Override
@@ -55,13 +92,8 @@ final class ProtocolCore implements HostedProtocol {
 
     @Override
     public void onTick(long nowNanos) {
-        long pauseNanos = context.clock().advanceTo(nowNanos);
-        if (pauseNanos >= context.timeouts().settleNanos()) {
-            context.events()
-                    .emit(
-                            GroupEvent.Kind.BLIP,
-                            "this member was paused for %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
-        }
+        context.advanceClock(nowNanos);
+        components.upstream.requestFeeds();
         if (!housekeepingTimer.tryAcquire()) {
             return;
         }
@@ -74,6 +106,7 @@ final class ProtocolCore implements HostedProtocol {
         components.diskConfirmation.onTick();
         components.primaryTracker.onTick();
         statusPublisher.publishChanges();
+        components.upstream.onTick();
         components.planner.onTick();
         components.reconfigurer.onTick();
         components.departure.onTick();
@@ -121,6 +154,7 @@ final class ProtocolCore implements HostedProtocol {
         components.outbox.flushOutput();
         dispatcher.dispatchLocalMessages();
         components.streamer.flushOutput();
+        components.upstream.flushOutput();
         components.fetchServer.flushOutput();
         statusPublisher.publishChanges();
     }

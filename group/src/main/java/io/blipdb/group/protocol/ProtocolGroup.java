@@ -19,12 +19,14 @@ import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.learner.UpstreamTransport;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.order.CachedEntries;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Replica;
 import io.blipdb.group.state.Witness;
+import io.blipdb.group.transport.LearnerLinks;
 import io.blipdb.group.transport.TransferPath;
 import io.blipdb.group.transport.Transport;
 import java.nio.ByteBuffer;
@@ -34,8 +36,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +47,14 @@ import org.jspecify.annotations.Nullable;
  * host calls the {@link HostedProtocol} methods. An exception on that thread is fatal to the member.
  */
 public final class ProtocolGroup implements Group, HostedProtocol {
+    private static final String NOT_A_MEMBER = "this node is a replica or standby; run the command on a member";
+
     private final GroupConfig config;
     private final TransferPath transferPath;
     private final Executor coreThread;
-    private final Function<DeliveryPosition, NodeContext> contextLoader;
+    private final BiFunction<DeliveryPosition, GroupListener, GroupCore> coreFactory;
     private final AtomicLong accusedMask = new AtomicLong();
-    private @Nullable ProtocolCore core;
+    private @Nullable GroupCore core;
     private volatile GroupStatus status;
 
     /** Polled, since an acknowledgement is never worth waking the protocol's thread for. */
@@ -61,6 +66,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
             Log log,
             Witness witness,
             Transport transport,
+            LearnerLinks learnerLinks,
             TransferPath transferPath,
             Executor coreThread,
             RandomGenerator random,
@@ -68,7 +74,17 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         this.config = config;
         this.transferPath = transferPath;
         this.coreThread = coreThread;
-        this.contextLoader = position -> NodeContext.load(config, log, witness, transport, random, events, position);
+        this.coreFactory = (position, listener) -> {
+            if (config.learner() == null) {
+                NodeContext context = NodeContext.load(config, log, witness, transport, random, events, position);
+                return new ProtocolCore(
+                        new Components(context, learnerLinks, listener, position), published -> status = published);
+            }
+            // A learner promises nothing, so a rollback of its disk needs no witness.
+            var upstream = new UpstreamTransport(learnerLinks);
+            NodeContext context = NodeContext.load(config, log, Witness.NONE, upstream, random, events, position);
+            return new LearnerCore(context, upstream, listener, position, published -> status = published);
+        };
         List<GroupStatus.MemberStatus> members = config.members().stream()
                 .map(member -> new GroupStatus.MemberStatus(member, false, false, 0, 0, VersionRange.UNKNOWN))
                 .toList();
@@ -86,7 +102,8 @@ public final class ProtocolGroup implements Group, HostedProtocol {
                 false,
                 members,
                 List.of(),
-                _ -> false);
+                _ -> false,
+                List.of());
     }
 
     @Override
@@ -105,28 +122,27 @@ public final class ProtocolGroup implements Group, HostedProtocol {
                 (senderId, payload) -> listener.onDirectMessage(senderId, Channel.FULL_COPY_CHUNKS, payload));
         coreThread.execute(() -> {
             checkState(core == null, "the group is already started");
-            core = new ProtocolCore(
-                    new Components(contextLoader.apply(position), listener, position), published -> status = published);
+            core = coreFactory.apply(position, listener);
         });
     }
 
     @Override
     public void broadcast(byte[] payload, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
-        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, false, null));
+        coreThread.execute(() -> getParts().outbox().addBroadcast(payload, context, false, null));
     }
 
     @Override
     public void broadcastInBackground(byte[] payload, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
-        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, true, null));
+        coreThread.execute(() -> getParts().outbox().addBroadcast(payload, context, true, null));
     }
 
     @Override
     public void broadcastWithTrailer(byte[] payload, CompletableFuture<byte[]> trailer, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
         checkArgument(payload.length > 0, "A payload with a trailer must not be empty");
-        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, true, trailer));
+        coreThread.execute(() -> getParts().outbox().addBroadcast(payload, context, true, trailer));
         // The outbox looks at the trailer after every task.
         trailer.thenRunAsync(() -> {}, coreThread);
     }
@@ -134,8 +150,8 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public void requestBarrier(BarrierCallback callback) {
         coreThread.execute(() -> {
-            if (core != null && getComponents().primaryTracker.isPrimary()) {
-                getComponents().barrier.addRequest(callback);
+            if (core != null) {
+                core.requestBarrier(callback);
             } else {
                 callback.onNonPrimary();
             }
@@ -149,33 +165,29 @@ public final class ProtocolGroup implements Group, HostedProtocol {
 
     @Override
     public void reportDurable(DeliveryPosition position) {
-        coreThread.execute(() -> getComponents().retention.reportDurable(position));
+        coreThread.execute(() -> getParts().retention().reportDurable(position));
     }
 
     @Override
     public LogPin pinLog() {
         Object pin = new Object();
-        coreThread.execute(() -> getComponents().retention.addPin(pin));
-        return () -> coreThread.execute(() -> getComponents().retention.removePin(pin));
+        coreThread.execute(() -> getParts().retention().addPin(pin));
+        return () -> coreThread.execute(() -> getParts().retention().removePin(pin));
     }
 
     @Override
     public void installFullCopy(DeliveryPosition position) {
-        coreThread.execute(() -> getComponents().fullCopies.installFullCopy(position));
+        coreThread.execute(() -> getParts().fullCopies().installFullCopy(position));
     }
 
     @Override
     public void send(int memberId, Channel channel, byte[] payload) {
-        Objects.checkIndex(memberId, Member.ID_LIMIT);
+        Objects.checkIndex(memberId, Member.NODE_ID_LIMIT);
         checkPayloadSize(payload, MAX_DIRECT_MESSAGE_BYTES);
         if (channel == Channel.FULL_COPY_CHUNKS && transferPath.trySend(memberId, payload)) {
             return;
         }
-        coreThread.execute(() -> {
-            if (getComponents().isIncarnationDurable()) {
-                getComponents().context.messenger().sendMessage(memberId, new Message.Direct(channel, payload));
-            }
-        });
+        coreThread.execute(() -> getCore().sendDirect(memberId, new Message.Direct(channel, payload)));
     }
 
     @Override
@@ -189,9 +201,8 @@ public final class ProtocolGroup implements Group, HostedProtocol {
      */
     public CompletableFuture<Void> reconfigure(List<Member> members, boolean excludesEarlierSnapshots) {
         List<Member> validated = Member.validateAll(members);
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        coreThread.execute(() -> getComponents().reconfigurer.addRequest(validated, excludesEarlierSnapshots, result));
-        return result;
+        return submitMemberRequest((components, result) ->
+                components.reconfigurer.addRequest(validated, excludesEarlierSnapshots, result));
     }
 
     /**
@@ -201,11 +212,13 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     public CompletableFuture<Void> reconfigureIfUnchanged(
             List<Member> expectedMembers, List<Member> members, boolean excludesEarlierSnapshots) {
         List<Member> validated = Member.validateAll(members);
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        coreThread.execute(() -> getComponents()
-                .reconfigurer
-                .addRequestIfUnchanged(expectedMembers, validated, excludesEarlierSnapshots, result));
-        return result;
+        return submitMemberRequest((components, result) -> components.reconfigurer.addRequestIfUnchanged(
+                expectedMembers, validated, excludesEarlierSnapshots, result));
+    }
+
+    /** Removes the replica or standby {@code name} for good, and completes once that is committed. */
+    public CompletableFuture<Void> removeLearner(String name) {
+        return submitMemberRequest((components, result) -> components.learnerGossip.removeLearner(name, result));
     }
 
     /**
@@ -215,7 +228,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     public CompletableFuture<List<LogEntry>> readCommitted(long fromSeqno, int maxBytes) {
         CompletableFuture<List<LogEntry>> result = new CompletableFuture<>();
         coreThread.execute(() -> {
-            Replica replica = getComponents().context.replica();
+            Replica replica = getParts().context().replica();
             long firstSeqno = Math.max(fromSeqno, replica.getLog().getFirstSeqno());
             long committedSeqno = replica.getCommitted().seqno();
             if (firstSeqno > committedSeqno) {
@@ -233,7 +246,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
 
     @Override
     public void accuseMembers(long memberMask) {
-        if (accusedMask.getAndSet(memberMask) != memberMask) {
+        if (accusedMask.getAndSet(memberMask) != memberMask && config.learner() == null) {
             coreThread.execute(() -> getComponents().failureDetector.setAccusedMask(accusedMask.get()));
         }
     }
@@ -260,8 +273,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public CompletableFuture<Void> leave() {
         CompletableFuture<Void> completed = CompletableFuture.completedFuture(null);
-        return completed.thenComposeAsync(
-                _ -> core == null ? completed : getComponents().departure.startLeaving(), coreThread);
+        return completed.thenComposeAsync(_ -> core == null ? completed : core.startLeaving(), coreThread);
     }
 
     @Override
@@ -273,6 +285,20 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     public void onFrame(int senderId, ByteBuffer frame) {
         if (core != null) {
             core.onFrame(senderId, frame);
+        }
+    }
+
+    @Override
+    public void onSourceFrame(int nodeId, ByteBuffer frame) {
+        if (core != null) {
+            core.onSourceFrame(nodeId, frame);
+        }
+    }
+
+    @Override
+    public void onLearnerFrame(LearnerLinks.Downlink link, ByteBuffer frame) {
+        if (core != null) {
+            core.onLearnerFrame(link, frame);
         }
     }
 
@@ -293,7 +319,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public void flushOutput() {
         if (core != null) {
-            core.getComponents().deliverer.acknowledge(acknowledgedSeqno);
+            getParts().deliverer().acknowledge(acknowledgedSeqno);
             core.flushOutput();
         }
     }
@@ -303,8 +329,27 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         return core == null ? 0 : core.getBatchingIntervalNanos();
     }
 
+    private CompletableFuture<Void> submitMemberRequest(BiConsumer<Components, CompletableFuture<Void>> request) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        if (config.learner() == null) {
+            coreThread.execute(() -> request.accept(getComponents(), result));
+        } else {
+            result.completeExceptionally(new IllegalStateException(NOT_A_MEMBER));
+        }
+        return result;
+    }
+
+    private GroupCore getCore() {
+        return requireNonNull(core, "the group is not started");
+    }
+
+    private GroupCore.CommonParts getParts() {
+        return getCore().getCommonParts();
+    }
+
     private Components getComponents() {
-        return requireNonNull(core, "the group is not started").getComponents();
+        checkState(config.learner() == null, NOT_A_MEMBER);
+        return ((ProtocolCore) getCore()).getComponents();
     }
 
     private static void checkPayloadSize(byte[] payload, int limitBytes) {

@@ -1,25 +1,43 @@
 package io.blipdb.group.protocol;
 
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.GroupListener;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import io.blipdb.group.View;
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.LearnerMessage.LearnerProgress;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes {@link GroupStatus} for other threads, and reports its changes to the consumer and as events. */
 final class StatusPublisher {
-    private final Components components;
+    /** What members and learners derive differently. */
+    interface Source {
+        boolean isPrimary();
+
+        String describeObstacle();
+
+        Membership getMembership();
+
+        long findCommittedSeqno();
+
+        List<LearnerProgress> listLearnerProgress();
+    }
+
+    private final GroupCore.CommonParts parts;
+    private final Source source;
     private final NodeContext context;
     private final Consumer<GroupStatus> statusConsumer;
-    private final WaitingReasons waitingReasons;
+    private final GroupListener listener;
     private final IntervalTimer refreshTimer;
     private final ConditionTimer waitingTimer;
     private boolean primary;
@@ -27,23 +45,25 @@ final class StatusPublisher {
     private long announcedEpoch;
     private String reportedReason = "";
 
-    StatusPublisher(Components components, Consumer<GroupStatus> statusConsumer) {
-        this.components = components;
-        this.context = components.context;
+    StatusPublisher(
+            GroupCore.CommonParts parts, Source source, GroupListener listener, Consumer<GroupStatus> statusConsumer) {
+        this.parts = parts;
+        this.source = source;
+        this.context = parts.context();
         this.statusConsumer = statusConsumer;
-        this.waitingReasons = new WaitingReasons(components);
+        this.listener = listener;
         this.refreshTimer =
                 new IntervalTimer(context.clock(), context.timeouts().handoverNanos() / 2);
         this.waitingTimer = new ConditionTimer(context.clock());
-        this.viewId = components.deliverer.getMembership().viewId();
+        this.viewId = parts.deliverer().getMembership().viewId();
     }
 
     void publishChanges() {
         Peer sequencer = context.findSequencer();
         boolean sequencerChanged =
                 sequencer != null && announcedEpoch != context.replica().getPromisedEpoch();
-        boolean primaryChanged = primary != components.primaryTracker.isPrimary();
-        boolean viewChanged = viewId != components.deliverer.getMembership().viewId();
+        boolean primaryChanged = primary != source.isPrimary();
+        boolean viewChanged = viewId != parts.deliverer().getMembership().viewId();
         if (!refreshTimer.tryAcquire() && !sequencerChanged && !primaryChanged && !viewChanged) {
             return;
         }
@@ -94,7 +114,7 @@ final class StatusPublisher {
                                 ? "joined the primary component at seqno " + status.appliedSeqno() + " in view "
                                         + viewId
                                 : "left the primary component: " + reportedReason);
-        components.listener.onPrimaryChanged(primary);
+        listener.onPrimaryChanged(primary);
     }
 
     /** A reason is reported only once waiting has lasted, since every normal start passes through several. */
@@ -111,24 +131,28 @@ final class StatusPublisher {
 
     private GroupStatus createStatus(@Nullable Peer sequencer) {
         Replica replica = context.replica();
-        Membership membership = replica.getMembership();
+        Membership membership = source.getMembership();
+        List<LearnerProgress> progress = source.listLearnerProgress();
         return new GroupStatus(
                 replica.getClusterId(),
-                components.deliverer.getMembership().clusterVersion(),
-                components.primaryTracker.isPrimary(),
-                waitingReasons.describeObstacle(),
-                components.deliverer.getMembership().getView(),
+                parts.deliverer().getMembership().clusterVersion(),
+                source.isPrimary(),
+                source.describeObstacle(),
+                parts.deliverer().getMembership().getView(),
                 Epochs.getNumber(replica.getPromisedEpoch()),
                 sequencer == null ? -1 : sequencer.getId(),
-                context.peers().findHighestCommittedSeqno(),
-                components.deliverer.getAppliedSeqno(),
-                components.outbox.getPendingBytes(),
-                components.outbox.isThrottled(),
+                source.findCommittedSeqno(),
+                parts.deliverer().getAppliedSeqno(),
+                parts.outbox().getPendingBytes(),
+                parts.outbox().isThrottled(),
                 membership.members().stream().map(this::createMemberStatus).toList(),
                 membership.removedMembers().stream()
                         .map(this::createMemberStatus)
                         .toList(),
-                context.peers().createQuorumRule());
+                context.peers().createQuorumRule(),
+                membership.roster().learners().stream()
+                        .map(learner -> createLearnerStatus(learner, progress))
+                        .toList());
     }
 
     private GroupStatus.MemberStatus createMemberStatus(Member member) {
@@ -140,5 +164,14 @@ final class StatusPublisher {
                 peer.getAcknowledged().seqno(),
                 peer.getStatus().appliedSeqno(),
                 peer.getStatus().supportedVersions());
+    }
+
+    private static GroupStatus.LearnerStatus createLearnerStatus(Learner learner, List<LearnerProgress> progress) {
+        return progress.stream()
+                .filter(known -> known.learnerId() == learner.getId())
+                .map(known -> new GroupStatus.LearnerStatus(
+                        learner, known.isReachable(), known.durableSeqno(), known.appliedSeqno(), known.lagNanos()))
+                .findFirst()
+                .orElse(new GroupStatus.LearnerStatus(learner, false, 0, 0, 0));
     }
 }

@@ -73,6 +73,7 @@ public final class GroupRuntime implements Closeable {
                 log,
                 options.witness(),
                 loop.getTransport(),
+                loop.getLearnerLinks(),
                 loop.getTransferPath(),
                 loop,
                 new SecureRandom(),
@@ -91,6 +92,12 @@ public final class GroupRuntime implements Closeable {
 
     public long getLogSizeBytes() {
         return log.getSizeBytes();
+    }
+
+    /** Returns the seqno at which the log ends, once that is durable. */
+    public CompletableFuture<Long> readLastSeqno() {
+        return CompletableFuture.supplyAsync(log::getLastSeqno, loop)
+                .thenCompose(seqno -> syncLog().thenApply(_ -> seqno));
     }
 
     /** See {@link SegmentedLog#retainBacklog}. Any thread may call it, also before the group is started. */

@@ -4,11 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.protocol.HostedProtocol;
+import io.blipdb.group.transport.LearnerLinks;
 import io.blipdb.group.transport.RoutingTransport;
 import io.blipdb.group.transport.TransferPath;
+import io.blipdb.group.transport.Transport;
 import io.blipdb.group.transport.TransportListener;
 import io.blipdb.group.transport.tcp.PeerTls;
 import io.blipdb.group.transport.tcp.SocketBackend;
+import io.blipdb.group.transport.tcp.TcpLearnerLinks;
 import io.blipdb.group.transport.tcp.TcpLinks;
 import io.blipdb.group.transport.tcp.TransferLinks;
 import io.netty.channel.ChannelFuture;
@@ -37,6 +40,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private final ManualIoEventLoop eventLoop;
     private final TcpLinks links;
     private final TransferLinks transferLinks;
+    private final TcpLearnerLinks learnerLinks;
     private final RoutingTransport transport;
     private final Consumer<Throwable> onFailure;
     private @Nullable HostedProtocol protocol;
@@ -49,7 +53,9 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
         eventLoop = new ManualIoEventLoop(thread, SocketBackend.createIoHandlerFactory());
         transferLinks = new TransferLinks(tls, address.getAddress());
         links = new TcpLinks(localId, tls, eventLoop, transferLinks);
-        transport = new RoutingTransport(localId, links);
+        learnerLinks = new TcpLearnerLinks(tls, eventLoop, address.getAddress(), transferLinks, new GuardedListener());
+        // A learner has no place in the topology: it never sets peers, and refuses their handshakes.
+        transport = new RoutingTransport(localId % Transport.MAX_MEMBER_COUNT, links);
         transport.setListener(new GuardedListener());
     }
 
@@ -57,7 +63,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     public static ProtocolLoop start(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure)
             throws IOException {
         ProtocolLoop loop = new ProtocolLoop(localId, address, tls, onFailure);
-        ChannelFuture binding = loop.links.bind(address, loop.transport);
+        ChannelFuture binding = loop.links.bind(address, loop.transport, loop.learnerLinks);
         loop.thread.start();
         if (!binding.awaitUninterruptibly().isSuccess()) {
             loop.close();
@@ -76,6 +82,10 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
 
     public RoutingTransport getTransport() {
         return transport;
+    }
+
+    public LearnerLinks getLearnerLinks() {
+        return learnerLinks;
     }
 
     public TransferPath getTransferPath() {
@@ -119,6 +129,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
         long inputNanos = nextTickNanos;
         while (isRunning) {
             boolean canSendMore = links.flush(System.nanoTime());
+            canSendMore |= learnerLinks.flushFrames();
             if (protocol != null && !canSendMore) {
                 LockSupport.parkNanos(inputNanos + protocol.getBatchingIntervalNanos() - System.nanoTime());
             }
@@ -134,6 +145,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
                 nextTickNanos = nowNanos + TICK_NANOS;
                 transport.onTick(nowNanos);
                 links.onTick(nowNanos);
+                learnerLinks.onTick(nowNanos);
                 if (protocol != null) {
                     protocol.onTick(nowNanos);
                 }
@@ -158,7 +170,23 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
         }
     }
 
-    private final class GuardedListener implements TransportListener {
+    private final class GuardedListener implements TransportListener, LearnerLinks.Listener {
+        @Override
+        public void onSourceFrame(int nodeId, ByteBuffer frame) {
+            HostedProtocol target = protocol;
+            if (target != null) {
+                runGuarded(() -> target.onSourceFrame(nodeId, frame));
+            }
+        }
+
+        @Override
+        public void onLearnerFrame(LearnerLinks.Downlink link, ByteBuffer frame) {
+            HostedProtocol target = protocol;
+            if (target != null) {
+                runGuarded(() -> target.onLearnerFrame(link, frame));
+            }
+        }
+
         @Override
         public void onFrame(int senderId, ByteBuffer frame) {
             HostedProtocol target = protocol;

@@ -7,6 +7,7 @@ import io.blipdb.group.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The last committed membership and those after it, so that truncating the log restores the previous one. */
 final class MembershipHistory {
@@ -14,20 +15,28 @@ final class MembershipHistory {
 
     private final List<Item> items = new ArrayList<>();
 
+    private UnaryOperator<Membership> translator = UnaryOperator.identity();
+
+    /** Applies {@code newTranslator} to the present and all later memberships. */
+    void setTranslator(UnaryOperator<Membership> newTranslator) {
+        translator = newTranslator;
+        items.replaceAll(item -> new Item(item.seqno(), translator.apply(item.membership())));
+    }
+
     void resetTo(long seqno, Membership membership) {
         items.clear();
-        items.add(new Item(seqno, membership));
+        items.add(new Item(seqno, translator.apply(membership)));
     }
 
     /** Replaces what is known up to {@code seqno}, and keeps later entries. */
     void replacePrefix(long seqno, Membership membership) {
         items.removeIf(item -> item.seqno() <= seqno);
-        items.addFirst(new Item(seqno, membership));
+        items.addFirst(new Item(seqno, translator.apply(membership)));
     }
 
     void onAppended(LogEntry entry) {
         if (Payloads.isMembership(entry.payload())) {
-            items.add(new Item(entry.seqno(), MembershipCodec.decode(entry.payload())));
+            items.add(new Item(entry.seqno(), translator.apply(MembershipCodec.decode(entry.payload()))));
         }
     }
 

@@ -1,10 +1,13 @@
 package io.blipdb.group.state;
 
 import io.blipdb.group.Channel;
+import io.blipdb.group.Member;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.FrameEncoder;
+import io.blipdb.group.format.LearnerMessage;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.transport.LearnerLinks;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.Transport;
 import java.util.ArrayDeque;
@@ -17,10 +20,12 @@ public final class Messenger {
     private final Transport transport;
     private final Replica replica;
     private final Peers peers;
+    private final LearnerPeers learners;
     private final ReleaseFilter releaseFilter;
     private final Deque<Message> localMessages = new ArrayDeque<>();
 
-    Messenger(Transport transport, Replica replica, Peers peers) {
+    Messenger(Transport transport, Replica replica, Peers peers, LearnerPeers learners) {
+        this.learners = learners;
         this.transport = transport;
         this.replica = replica;
         this.peers = peers;
@@ -32,10 +37,29 @@ public final class Messenger {
     }
 
     public void sendMessage(int memberId, Message message) {
-        if (peers.getPeer(memberId).isLocal()) {
+        if (Member.isLearnerId(memberId)) {
+            sendToLearner(new LearnerMessage.Relayed(peers.getLocal().getId(), memberId, message), true);
+        } else if (peers.getPeer(memberId).isLocal()) {
             localMessages.add(message);
         } else if (releaseFilter.isAdmitted(memberId)) {
             transport.send(memberId, classifyMessage(message), encodeMessage(message));
+        }
+    }
+
+    /** Sends {@code relayed} through the upstream of its destination if it {@code mayTakeMemberHop}, or else directly. */
+    public void sendToLearner(LearnerMessage.Relayed relayed, boolean mayTakeMemberHop) {
+        LearnerPeer learner = learners.findPeer(relayed.destinationId());
+        if (learner == null) {
+            return;
+        }
+        int upstreamId = learner.getUpstreamId();
+        LearnerLinks.Downlink link = learner.getLink();
+        if (mayTakeMemberHop
+                && upstreamId != LearnerMessage.NO_NODE
+                && upstreamId != peers.getLocal().getId()) {
+            sendMessage(upstreamId, relayed);
+        } else if (link != null) {
+            link.sendFrame(encodeMessage(relayed));
         }
     }
 
@@ -64,7 +88,7 @@ public final class Messenger {
     }
 
     public boolean isReachable(int memberId) {
-        return transport.isReachable(memberId);
+        return Member.isLearnerId(memberId) || transport.isReachable(memberId);
     }
 
     public long getStallToleranceNanos(int memberId) {
@@ -88,6 +112,9 @@ public final class Messenger {
     }
 
     private static TrafficClass classifyMessage(Message message) {
+        if (message instanceof LearnerMessage.Relayed relayed) {
+            return classifyMessage(relayed.message());
+        }
         boolean bulk = message instanceof Message.Submission
                 || message instanceof Message.PayloadReply
                 || message instanceof Message.Entries

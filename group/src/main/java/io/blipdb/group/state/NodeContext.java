@@ -4,11 +4,15 @@ import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.Frame;
+import io.blipdb.group.format.FrameDecoder;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -26,6 +30,7 @@ public record NodeContext(
         ProtocolClock clock,
         Replica replica,
         Peers peers,
+        LearnerPeers learners,
         Messenger messenger,
         LongSupplier idGenerator,
         EventSink events) {
@@ -45,8 +50,17 @@ public record NodeContext(
                 .loadReplica(ResumePoint.decode(storePosition, config.members()), storePosition.seqno(), clock);
         Peers peers = new Peers(config, replica, transport, clock, timeouts);
         peers.refreshMembers();
+        LearnerPeers learners = new LearnerPeers(clock, timeouts);
         return new NodeContext(
-                config, timeouts, clock, replica, peers, new Messenger(transport, replica, peers), idGenerator, events);
+                config,
+                timeouts,
+                clock,
+                replica,
+                peers,
+                learners,
+                new Messenger(transport, replica, peers, learners),
+                idGenerator,
+                events);
     }
 
     public long generateId() {
@@ -71,5 +85,27 @@ public record NodeContext(
                 : roleCondition.test(owner.getStatus().role())
                         && owner.getStatus().promisedEpoch() == epoch;
         return matches ? owner : null;
+    }
+
+    /** Returns null, and warns, if {@code encoded} is malformed. */
+    public @Nullable Frame decodeFrame(int senderId, ByteBuffer encoded) {
+        try {
+            return FrameDecoder.decode(encoded);
+        } catch (IllegalArgumentException exception) {
+            events.emit(
+                    GroupEvent.Kind.WARNING,
+                    "dropped a malformed frame from %s: %s".formatted(peers.getName(senderId), exception.getMessage()));
+            return null;
+        }
+    }
+
+    /** Advances the clock to the host's {@code nowNanos}, and reports a pause. */
+    public void advanceClock(long nowNanos) {
+        long pauseNanos = clock.advanceTo(nowNanos);
+        if (pauseNanos >= timeouts.settleNanos()) {
+            events.emit(
+                    GroupEvent.Kind.BLIP,
+                    "this member was paused for %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.blipdb.group.state;
 
 import com.google.common.collect.Sets;
 import io.blipdb.group.GroupConfig;
+import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
@@ -28,7 +29,7 @@ public final class Peers {
     private final Transport transport;
     private final ProtocolClock clock;
     private final Timeouts timeouts;
-    private final Peer[] peersById = new Peer[Member.ID_LIMIT];
+    private final Peer[] peersById = new Peer[Member.NODE_ID_LIMIT];
     /** Members of a configuration that the local log has not reached. */
     private final Set<Integer> unlistedIds = new TreeSet<>();
 
@@ -63,6 +64,10 @@ public final class Peers {
 
     public String getName(int memberId) {
         Member member = membersById.get(memberId);
+        Learner learner = replica.getMembership().roster().findLearner(memberId);
+        if (learner != null) {
+            return learner.getName();
+        }
         return member == null ? "member " + memberId : member.name();
     }
 
@@ -275,9 +280,7 @@ public final class Peers {
         if (!merged.equals(membersById)) {
             membersById = merged;
             rebuildRemotes();
-            transport.setPeers(merged.values().stream()
-                    .map(member -> new PeerAddress(member.id(), member.name(), member.host(), member.port()))
-                    .toList());
+            transport.setPeers(merged.values().stream().map(PeerAddress::of).toList());
         }
     }
 

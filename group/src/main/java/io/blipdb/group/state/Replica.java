@@ -43,7 +43,7 @@ public final class Replica {
     private long unwitnessedSeqno;
 
     /** By origin id. */
-    private final @Nullable LogEntry[] lastFragments = new LogEntry[Member.ID_LIMIT];
+    private final @Nullable LogEntry[] lastFragments = new LogEntry[Member.NODE_ID_LIMIT];
 
     Replica(Log log, Metadata metadata, Durability durability, EventSink events) {
         this.events = events;
@@ -275,6 +275,20 @@ public final class Replica {
                         entry.seqno() > gapEndSeqno && containsPosition(new LogPosition(entry.epoch(), entry.seqno())))
                 .forEach(history::onAppended);
         unscannedSeqno = gapEndSeqno;
+    }
+
+    /** Makes the memberships of other clusters count as the {@link Membership#createSuccessor} with {@code members}. */
+    void succeedOtherClusters(List<Member> members) {
+        history.setTranslator(membership ->
+                membership.clusterId() == getClusterId() || membership.clusterId() == Membership.NO_CLUSTER
+                        ? membership
+                        : membership.createSuccessor(getClusterId(), members));
+    }
+
+    /** Turns the log of a standby into that of a member of another cluster, in one write. */
+    void adoptMemberIdentity(long clusterId, int memberId, long incarnation) {
+        metadata = new Metadata(clusterId, memberId, incarnation, getPromisedEpoch(), Metadata.FIRST_GENERATION);
+        assignIncarnation(incarnation);
     }
 
     /** Records that no witness says which of the entries after the commit position were committed. */

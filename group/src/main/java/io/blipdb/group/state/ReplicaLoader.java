@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.format.Epochs;
@@ -70,6 +71,13 @@ final class ReplicaLoader {
         if (witnessed == null || witnessed.confirmedGeneration() == 0) {
             replica.markTailUnwitnessed();
         }
+        if (Member.isLearnerId(metadata.memberId())) {
+            // A learner receives only committed entries.
+            replica.commitThrough(log.getLastSeqno());
+        }
+        if (config.promotionId() != 0 && config.startMode() != StartMode.FORCE_NEW_CLUSTER) {
+            promoteStandby(replica, metadata, storeSeqno);
+        }
         if (config.startMode() == StartMode.FORCE_NEW_CLUSTER) {
             forceNewCluster(replica, storeSeqno);
         }
@@ -115,7 +123,8 @@ final class ReplicaLoader {
     private Metadata readMetadata() {
         Metadata metadata = Metadata.decode(log.getRecovery().metadata(), config.localId());
         checkState(
-                metadata.memberId() == config.localId(),
+                metadata.memberId() == config.localId()
+                        || (config.promotionId() != 0 && Member.isLearnerId(metadata.memberId())),
                 "the data directory belongs to member id %s, but this member has id %s",
                 metadata.memberId(),
                 config.localId());
@@ -162,13 +171,36 @@ final class ReplicaLoader {
                 config.members().size());
     }
 
+    /**
+     * The standbys' logs are prefixes of one another. Under voters without incarnations only a unanimous election can follow,
+     * whose winner copies the longest. All derive the same cluster id, so they need no agreement beforehand.
+     */
+    private void promoteStandby(Replica replica, Metadata recovered, long storeSeqno) {
+        if (Member.isLearnerId(recovered.memberId())) {
+            checkState(
+                    log.getLastSeqno() >= storeSeqno,
+                    "the log of this standby ends at seqno %s, before its store at %s; start it with an empty data directory",
+                    log.getLastSeqno(),
+                    storeSeqno);
+            long oldId = replica.getClusterId();
+
+            long clusterId =
+                    (config.promotionId() & (Voter.COPIED_LOG_BIT - 1) & ~LINEAGE_MASK) | (oldId & LINEAGE_MASK);
+            replica.adoptMemberIdentity(
+                    oldId == Membership.NO_CLUSTER ? oldId : clusterId, config.localId(), idGenerator.getAsLong());
+            events.emit(
+                    GroupEvent.Kind.WARNING,
+                    "promoted from a standby of cluster %x, whose log ends here at seqno %d; the longest log of all standbys continues as cluster %x"
+                            .formatted(oldId, log.getLastSeqno(), clusterId));
+        }
+        replica.succeedOtherClusters(config.members());
+    }
+
     private void forceNewCluster(Replica replica, long storeSeqno) {
         long clusterId = (idGenerator.getAsLong() & ~LINEAGE_MASK)
                 | (replica.getMembership().clusterId() & LINEAGE_MASK);
         long seqno = Math.max(log.getLastSeqno(), storeSeqno);
-        Membership unformed = Membership.createUnformed(
-                        clusterId, config.members(), replica.getMembership().viewId() + 1)
-                .withClusterVersion(replica.getMembership().clusterVersion());
+        Membership unformed = replica.getMembership().createSuccessor(clusterId, config.members());
         replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), config.localId()));
         // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
         replica.assignClusterId(clusterId);

@@ -5,8 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.blipdb.group.Channel;
+import io.blipdb.group.Learner;
+import io.blipdb.group.LearnerIdentity;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.LearnerMessage.AgedReport;
+import io.blipdb.group.format.LearnerMessage.Digest;
+import io.blipdb.group.format.LearnerMessage.Gossip;
+import io.blipdb.group.format.LearnerMessage.LearnerProgress;
+import io.blipdb.group.format.LearnerMessage.Refusal;
+import io.blipdb.group.format.LearnerMessage.Relayed;
+import io.blipdb.group.format.LearnerMessage.Report;
+import io.blipdb.group.format.LearnerMessage.SourceStatus;
+import io.blipdb.group.format.LearnerMessage.Subscription;
 import io.blipdb.group.log.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -48,7 +60,8 @@ class FrameCodecTest {
             new Message.BarrierRequest(1),
             new Message.BarrierReply(1, POSITION),
             new Message.Reconfiguration(1, List.of(new Member(63, "nœud", "host", 4567, "zone", 2)), false),
-            new Message.Direct(Channel.ADMIN, new byte[] {1}));
+            new Message.Direct(Channel.ADMIN, new byte[] {1}),
+            new LearnerMessage.Refusal("reason", true));
 
     @Test
     void everyMessageTypeSurvivesARoundTrip() {
@@ -59,6 +72,39 @@ class FrameCodecTest {
                     .usingRecursiveComparison()
                     .isEqualTo(frame);
         }
+    }
+
+    @Test
+    void everyLearnerMessageAndTheRosterSurviveARoundTrip() {
+        var identity = new LearnerIdentity("nœud", LearnerRole.STANDBY, 127, 3);
+        var learner = new Learner(identity, "host", 65_535, 2, 3, "zone", "pool");
+        var subscription = new Subscription(LearnerMessage.NO_NODE, 1, 2);
+        var report = new Report(learner, 1, 2, 3, 4, 5, 6, subscription, 7, 8, 9, 10);
+        List<Message> messages = List.of(
+                report,
+                new Digest(
+                        1,
+                        2,
+                        new SourceStatus(true, false, true, 3, 4, POSITION, 5),
+                        subscription,
+                        6,
+                        new byte[] {7},
+                        List.of(new LearnerMessage.MemberState(63, 8, true, 9, STATUS)),
+                        List.of(new LearnerProgress(64, true, 1, 2, 3))),
+                new Refusal("reason", false),
+                new Gossip(List.of(new AgedReport(report, 1)), List.of(identity)),
+                new Relayed(127, 0, new Message.Direct(Channel.ADMIN, new byte[] {1})));
+        Membership membership = Membership.createUnformed(1, List.of(new Member(0, "node", "host", 1, "zone", 1)), 2)
+                .withRoster(new LearnerRoster(List.of(learner), List.of(identity)));
+
+        assertThat(messages).hasSameSizeAs(LearnerMessage.class.getPermittedSubclasses());
+        for (Message message : messages) {
+            Frame frame = new Frame(11, 12, true, message);
+            assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
+                    .usingRecursiveComparison()
+                    .isEqualTo(frame);
+        }
+        assertThat(MembershipCodec.decode(MembershipCodec.encode(membership))).isEqualTo(membership);
     }
 
     @Test

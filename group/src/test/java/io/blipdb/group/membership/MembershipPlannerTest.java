@@ -23,7 +23,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MembershipPlannerTest {
     private final TestMember member = new TestMember(5, 0);
     private final MembershipPlanner planner = new MembershipPlanner(
-            member.context, new Sequencer(member.context, new EntryStreamer(member.context), new PayloadCache(0)));
+            member.context,
+            new Sequencer(member.context, new EntryStreamer(member.context), new PayloadCache(0)),
+            new LearnerPlanner(member.context, () -> true));
 
     @Test
     void minorityOfAccusersEvictsNobody() {

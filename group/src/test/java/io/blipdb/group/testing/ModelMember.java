@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.state.Witness;
+import io.blipdb.group.transport.LearnerLinks;
 import io.blipdb.group.transport.Links;
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.RoutingTransport;
@@ -55,6 +56,7 @@ final class ModelMember implements Links, Executor {
                 new MemoryLog(this::startSync),
                 Witness.NONE,
                 transport,
+                LearnerLinks.NONE,
                 TransferPath.NONE,
                 this,
                 events.random.split(),

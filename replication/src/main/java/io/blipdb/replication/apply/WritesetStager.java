@@ -43,7 +43,7 @@ final class WritesetStager {
     private final Map<Long, StagedWriteset> stagedWritesets = new LinkedHashMap<>();
 
     /** By member id, the last preview that the member has prepared. */
-    private final long[] preparedSeqnos = new long[Member.ID_LIMIT];
+    private final long[] preparedSeqnos = new long[Member.NODE_ID_LIMIT];
 
     WritesetStager(Group group, Executor workerExecutor, Ticker ticker) {
         this.group = group;

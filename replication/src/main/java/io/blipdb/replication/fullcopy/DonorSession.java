@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.ByteStreams;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
+import io.blipdb.group.Member;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
 import java.io.IOException;
@@ -98,7 +99,7 @@ final class DonorSession implements AutoCloseable {
     /** Returns whether the joiner has caught up or has made no progress for the idle timeout. */
     boolean checkExpired() {
         GroupStatus status = context.group().getStatus();
-        for (GroupStatus.MemberStatus member : status.members()) {
+        for (GroupStatus.MemberStatus member : status.listAllNodes()) {
             if (finished && member.member().id() == joinerId && member.appliedSeqno() > joinerAppliedSeqno) {
                 joinerAppliedSeqno = member.appliedSeqno();
                 lastActivityNanos = context.ticker().read();
@@ -108,7 +109,8 @@ final class DonorSession implements AutoCloseable {
         return (finished
                         && joinerAppliedSeqno
                                 >= Math.max(checkpointSeqno, context.store().getDurableSeqno())
-                        && status.view().memberIds().contains(joinerId))
+                        && (Member.isLearnerId(joinerId)
+                                || status.view().memberIds().contains(joinerId)))
                 || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
     }
 

@@ -35,7 +35,7 @@ public record FullCopyContext(
         Supplier<CompletableFuture<DeliveryPosition>> flushRequester,
         Function<Path, CompletableFuture<DeliveryPosition>> installer) {
     String getMemberName(int memberId) {
-        return group.getStatus().members().stream()
+        return group.getStatus().listAllNodes().stream()
                 .map(GroupStatus.MemberStatus::member)
                 .filter(member -> member.id() == memberId)
                 .map(Member::name)

@@ -98,7 +98,8 @@ final class LoopbackGroup implements Group {
                 false,
                 List.of(memberStatus),
                 List.of(),
-                memberIds -> memberIds.contains(MEMBER.id()));
+                memberIds -> memberIds.contains(MEMBER.id()),
+                List.of());
     }
 
     private void deliver(Delivery delivery) {

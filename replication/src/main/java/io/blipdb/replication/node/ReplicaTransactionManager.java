@@ -213,7 +213,7 @@ record ReplicaTransactionManager(
     public List<LockWait> listLockWaits(int maxCount) {
         Map<Integer, String> names = new HashMap<>();
         group.getStatus()
-                .members()
+                .listAllNodes()
                 .forEach(status ->
                         names.put(status.member().id(), status.member().name()));
         return services.locks().listWaits(maxCount, memberId -> names.getOrDefault(memberId, ""));

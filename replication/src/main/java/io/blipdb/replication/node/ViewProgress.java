@@ -41,7 +41,7 @@ final class ViewProgress {
 
     boolean isAppliedByView(long seqno) {
         GroupStatus status = group.getStatus();
-        return IntStream.range(0, Member.ID_LIMIT)
+        return IntStream.range(0, Member.NODE_ID_LIMIT)
                 .filter(memberId -> memberId != group.getLocalMemberId() && mayServeClients(memberId, status))
                 .allMatch(memberId -> hasApplied(memberId, seqno, status));
     }
@@ -67,12 +67,14 @@ final class ViewProgress {
 
     private static boolean isEvicted(int memberId, GroupStatus status) {
         return !status.view().memberIds().contains(memberId)
-                && status.members().stream().anyMatch(member -> member.member().id() == memberId);
+                && (status.members().stream().anyMatch(member -> member.member().id() == memberId)
+                        || status.learners().stream()
+                                .anyMatch(learner -> learner.learner().getId() == memberId));
     }
 
     private boolean hasApplied(int memberId, long seqno, GroupStatus status) {
         return confirmedSeqnoByMemberId.getOrDefault(memberId, 0L) >= seqno
-                || status.listAllMembers().stream()
+                || status.listAllNodes().stream()
                         .anyMatch(member -> member.member().id() == memberId && member.appliedSeqno() >= seqno);
     }
 

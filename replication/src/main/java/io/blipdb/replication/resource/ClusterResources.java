@@ -5,6 +5,7 @@ import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
+import io.blipdb.group.Member;
 import io.blipdb.replication.resource.WriteLimits.Limit;
 import io.blipdb.storage.DiskSpace;
 import java.util.ArrayList;
@@ -93,8 +94,11 @@ public final class ClusterResources {
                 space.getDeletionBytes());
         reports.put(group.getLocalMemberId(), report);
         byte[] payload = report.encode();
-        for (MemberStatus status : group.getStatus().listAllMembers()) {
-            if (status.member().id() != group.getLocalMemberId() && status.reachable()) {
+        // A replica obeys the members' limits, and imposes none.
+        for (MemberStatus status : group.getStatus().listAllNodes()) {
+            if (status.member().id() != group.getLocalMemberId()
+                    && status.reachable()
+                    && !Member.isLearnerId(group.getLocalMemberId())) {
                 group.send(status.member().id(), Channel.RESOURCES, payload);
             }
         }
@@ -120,7 +124,10 @@ public final class ClusterResources {
         limits = new WriteLimits(
                 findDiskLimit(status, ResourceReport::headroomBytes),
                 smallestHeap,
-                status.listAllMembers().size(),
+                status.listAllMembers().size()
+                        + (int) status.view().memberIds().stream()
+                                .filter(Member::isLearnerId)
+                                .count(),
                 writeRefusal);
         deletionAdmission.setLimit(findDiskLimit(status, ResourceReport::deletionBytes));
         deletionAdmission.setRefusal(limits.refusal());

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param disk the member whose free disk space binds, and the space that new data may take there
  * @param heap the member with the smallest heap, and that heap
+ * @param memberCount that of the members, and of the replicas in the view
  * @param refusal the error message for all writes of rows, if they must stop whatever their size
  */
 public record WriteLimits(

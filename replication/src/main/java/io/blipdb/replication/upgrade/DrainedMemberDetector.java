@@ -21,7 +21,7 @@ public final class DrainedMemberDetector {
     private final Group group;
 
     /** The resource reports of each member since its latest traffic report. */
-    private final AtomicIntegerArray reportCounts = new AtomicIntegerArray(Member.ID_LIMIT);
+    private final AtomicIntegerArray reportCounts = new AtomicIntegerArray(Member.NODE_ID_LIMIT);
 
     public DrainedMemberDetector(Group group) {
         this.group = group;

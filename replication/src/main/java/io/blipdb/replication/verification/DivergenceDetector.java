@@ -3,6 +3,7 @@ package io.blipdb.replication.verification;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Member;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -48,10 +49,15 @@ final class DivergenceDetector {
         if (2 * disagreeingMemberIds.size() > status.members().size()) {
             throw new DivergenceException("This node's verdicts differ from those of members " + disagreeingMemberIds);
         }
-        if (lastSeqno > 0 && nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
+        // Learners check their verdicts against the members, which ignore theirs.
+        if (lastSeqno > 0
+                && !Member.isLearnerId(group.getLocalMemberId())
+                && nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
             lastReportNanos = nowNanos;
             var report = new VerificationMessage.RunningHash(lastSeqno, hashes[getSlot(lastSeqno)]);
-            status.view().memberIds().forEach(memberId -> report.sendTo(group, memberId));
+            status.view().listIdsWithoutReplicas().forEach(memberId -> report.sendTo(group, memberId));
+            status.learners()
+                    .forEach(learner -> report.sendTo(group, learner.learner().getId()));
         }
     }
 

@@ -237,7 +237,8 @@ public final class FakeGroup implements Group {
                 false,
                 members,
                 List.of(),
-                memberIds -> voters.isQuorum(voter -> memberIds.contains(voter.memberId())));
+                memberIds -> voters.isQuorum(voter -> memberIds.contains(voter.memberId())),
+                List.of());
     }
 
     private void deliverEntries() {

@@ -71,6 +71,8 @@ public record NodeConfig(
                 evictionTimeout,
                 startMode,
                 HeapBudget.PROCESS.getGroupBufferLimits(),
-                VersionRange.SUPPORTED);
+                VersionRange.SUPPORTED,
+                null,
+                0);
     }
 }

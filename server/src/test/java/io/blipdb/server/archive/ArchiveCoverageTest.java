@@ -128,6 +128,7 @@ class ArchiveCoverageTest {
                 false,
                 members,
                 List.of(),
-                _ -> true);
+                _ -> true,
+                List.of());
     }
 }

@@ -54,6 +54,20 @@ class ActivityCounterTest {
                 7,
                 new VersionRange(1, 1));
         return new GroupStatus(
-                1, 1, true, waitingReason, view, 1, 0, 7, 7, pendingBytes, false, List.of(peer), List.of(), _ -> true);
+                1,
+                1,
+                true,
+                waitingReason,
+                view,
+                1,
+                0,
+                7,
+                7,
+                pendingBytes,
+                false,
+                List.of(peer),
+                List.of(),
+                _ -> true,
+                List.of());
     }
 }

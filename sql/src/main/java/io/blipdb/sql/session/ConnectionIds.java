@@ -16,8 +16,14 @@ import java.util.stream.Stream;
  * receive their renewals, and a {@link ConnectionIdFile} keeps them over a restart. Thread-safe.
  */
 final class ConnectionIds {
-    /** With 6 bits of member id this leaves the sign bit clear, since some drivers read the id as a signed number. */
-    private static final int COUNTER_BITS = 25;
+    /**
+     * With 7 bits of node id this leaves the sign bit clear, since some drivers read the id as a signed number. Release 0.3.0 gave
+     * a member twice this range, and its sessions outlast an upgrade, so a member keeps the lower half and a replica gets the upper.
+     */
+    private static final int COUNTER_BITS = 24;
+
+    /** The ids of replicas follow those of members. */
+    private static final int MEMBER_ID_LIMIT = 64;
 
     private static final Duration RESERVATION_DURATION = Duration.ofMinutes(1);
 
@@ -30,12 +36,13 @@ final class ConnectionIds {
             .build();
 
     ConnectionIds(int memberId, int initialCounter) {
-        prefix = (long) memberId << COUNTER_BITS;
+        prefix = (2L * (memberId % MEMBER_ID_LIMIT) + memberId / MEMBER_ID_LIMIT) << COUNTER_BITS;
         counter = new AtomicInteger(initialCounter);
     }
 
     static int getOriginMemberId(long id) {
-        return (int) (id >>> COUNTER_BITS);
+        int rangeIndex = (int) (id >>> COUNTER_BITS);
+        return rangeIndex / 2 + rangeIndex % 2 * MEMBER_ID_LIMIT;
     }
 
     /** Returns an id that is not zero, not reserved, and for which {@code isOpen} is false. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConnectionIdsTest {
-    private static final int COUNTER_PERIOD = 1 << 25;
+    private static final int COUNTER_PERIOD = 1 << 24;
 
     @Test
     void wrappedCounterSkipsZeroAndTheIdsInUseOnAnyNode() {
@@ -69,10 +69,20 @@ class ConnectionIdsTest {
     }
 
     @Test
-    void lastIdOfTheLastMemberIsAPositiveInt() {
-        long id = new ConnectionIds(63, -2).allocateId(_ -> false);
+    void lastIdOfTheLastReplicaIsAPositiveInt() {
+        long id = new ConnectionIds(127, -2).allocateId(_ -> false);
 
         assertThat(id).isEqualTo(Integer.MAX_VALUE);
-        assertThat(ConnectionIds.getOriginMemberId(id)).isEqualTo(63);
+        assertThat(ConnectionIds.getOriginMemberId(id)).isEqualTo(127);
+    }
+
+    @Test
+    void everyMemberAndReplicaHasItsOwnRange() {
+        for (int nodeId = 0; nodeId < 128; nodeId++) {
+            assertThat(ConnectionIds.getOriginMemberId(new ConnectionIds(nodeId, -2).allocateId(_ -> false)))
+                    .isEqualTo(nodeId);
+            assertThat(ConnectionIds.getOriginMemberId(new ConnectionIds(nodeId, 0).allocateId(_ -> false)))
+                    .isEqualTo(nodeId);
+        }
     }
 }

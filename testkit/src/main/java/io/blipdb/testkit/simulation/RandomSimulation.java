@@ -1,6 +1,7 @@
 package io.blipdb.testkit.simulation;
 
 import com.google.common.collect.Sets;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -29,6 +30,9 @@ public final class RandomSimulation {
     /** How long the sequencer may take a stopped newcomer for running: the handover timeout plus packets in flight. */
     private static final Duration ADMISSION_RACE_WINDOW = Duration.ofMillis(200);
 
+    /** The seeds from this one on also have replicas and standbys. */
+    public static final long FIRST_LEARNER_SEED = 1_000_000_000;
+
     private RandomSimulation() {}
 
     /** Runs {@code seed}, passing a line per event to {@code traceOutput} if that is not null. */
@@ -39,6 +43,9 @@ public final class RandomSimulation {
         trace.recordEvent("cluster of %d nodes".formatted(profile.weights().size()), profile);
         Throwable failure = null;
         try (Simulation simulation = new Simulation(scheduler, profile, variant, trace)) {
+            if (seed >= FIRST_LEARNER_SEED) {
+                addLearners(simulation);
+            }
             runPhases(simulation);
             simulation
                     .getWorkload()
@@ -49,6 +56,13 @@ public final class RandomSimulation {
         }
         return new SeedResult(
                 seed, scheduler.getEventCount(), Duration.ofNanos(scheduler.getNowNanos()), trace.getCounts(), failure);
+    }
+
+    private static void addLearners(Simulation simulation) {
+        Scheduler scheduler = simulation.getScheduler();
+        for (int count = scheduler.getRandom().nextInt(1, 5); count > 0; count--) {
+            simulation.getCluster().addLearner(scheduler.drawChance(0.75) ? LearnerRole.REPLICA : LearnerRole.STANDBY);
+        }
     }
 
     private static void runPhases(Simulation simulation) {

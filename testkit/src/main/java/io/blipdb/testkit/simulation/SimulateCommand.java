@@ -21,7 +21,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--seeds", description = "Number of seeds to run (default: ${DEFAULT-VALUE}).")
     long seedCount = 1000;
 
-    @Option(names = "--first-seed", description = "Start of the range of seeds (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--first-seed",
+            description = "Start of the range of seeds (default: ${DEFAULT-VALUE}). Those from "
+                    + RandomSimulation.FIRST_LEARNER_SEED + " have replicas and standbys.")
     long firstSeed = 1;
 
     @Option(names = "--threads", description = "Seeds to run in parallel (default: one per core).")

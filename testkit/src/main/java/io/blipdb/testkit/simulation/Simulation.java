@@ -1,5 +1,7 @@
 package io.blipdb.testkit.simulation;
 
+import io.blipdb.group.LearnerRole;
+import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
@@ -13,6 +15,7 @@ import io.blipdb.testkit.simulation.workload.Workload;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A cluster with clients, and the steps that both random and scripted simulations consist of. */
 public final class Simulation implements AutoCloseable {
@@ -40,14 +43,14 @@ public final class Simulation implements AutoCloseable {
     }
 
     public void startAllNodes() {
-        cluster.getNodes().forEach(cluster::startNode);
+        cluster.getNodesAndLearners().forEach(cluster::startNode);
     }
 
     public void awaitCondition(String description, BooleanSupplier condition) {
         Progress.awaitCondition(scheduler, description, condition, cluster);
     }
 
-    /** Waits until the workload has committed a new write on every running member. */
+    /** Waits until the workload has committed a new write on every running node. */
     public void awaitCommits() {
         awaitCommitsExcept(_ -> false);
     }
@@ -56,21 +59,23 @@ public final class Simulation implements AutoCloseable {
     void awaitCommitsExcept(Predicate<SimulatedNode> isExempt) {
         long startNanos = scheduler.getNowNanos();
         awaitCondition(
-                "every running member commits",
-                () -> findRunningMembers().stream()
-                        .allMatch(node -> workload.hasCommittedSince(node, startNanos) || isExempt.test(node)));
+                "every running node commits",
+                () -> findRunningNodes().stream()
+                        .allMatch(node -> workload.hasCommittedSince(node, startNanos)
+                                || isStandby(node)
+                                || isExempt.test(node)));
     }
 
-    /** Stops the workload, lets the running members converge, and checks the history against their stores. */
+    /** Stops the workload, lets the running nodes converge, and checks the history against their stores. */
     public void verifyHistory() {
         workload.stop();
         Progress.awaitAnswers(scheduler, workload::findUnanswered, cluster);
         awaitCondition(
-                "every running member has applied everything",
-                () -> findRunningMembers().stream()
+                "every running node has applied everything",
+                () -> findRunningNodes().stream()
                         .allMatch(node -> node.getStatus().appliedSeqno()
                                 == cluster.getContext().invariants().oneOrder().getHighestSeqno()));
-        workload.verifyHistory(findRunningMembers());
+        workload.verifyHistory(findRunningNodes());
     }
 
     @Override
@@ -78,9 +83,13 @@ public final class Simulation implements AutoCloseable {
         cluster.close();
     }
 
-    private List<SimulatedNode> findRunningMembers() {
-        return cluster.findConfiguredNodes().stream()
+    private List<SimulatedNode> findRunningNodes() {
+        return Stream.concat(cluster.findConfiguredNodes().stream(), cluster.getLearnerNodes().stream())
                 .filter(SimulatedNode::isRunning)
                 .toList();
+    }
+
+    private boolean isStandby(SimulatedNode node) {
+        return Member.isLearnerId(node.getId()) && cluster.getLearner(node).hasRole(LearnerRole.STANDBY);
     }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomSimulationTest {
     private static final int SEED_COUNT = 2000;
+    private static final int LEARNER_SEED_COUNT = 300;
 
     @Test
     void invariantsHoldUnderRandomFaultsThatReachEveryRecoveryPath() {
@@ -48,8 +49,26 @@ class RandomSimulationTest {
                         "cluster of 9 nodes");
     }
 
+    @Test
+    void invariantsHoldWithReplicasAndStandbys() {
+        int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+        SeedSweep sweep =
+                SeedSweep.runSeeds(RandomSimulation.FIRST_LEARNER_SEED, LEARNER_SEED_COUNT, threadCount, _ -> {});
+
+        assertThat(sweep.getFailures())
+                .map(result -> "seed " + result.seed() + ": " + result.failure())
+                .isEmpty();
+        assertThat(sweep.getCounts().elementSet())
+                .contains(
+                        "learner replaced",
+                        "fault: learner empty disk",
+                        "fault: learner rolled-back volume",
+                        "fault: learner kill of all",
+                        "full copy installed");
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5})
+    @ValueSource(longs = {1, 2, 3, 4, 5, RandomSimulation.FIRST_LEARNER_SEED})
     void seedReplaysIdentically(long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();

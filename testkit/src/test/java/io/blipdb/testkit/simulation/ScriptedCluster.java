@@ -3,6 +3,7 @@ package io.blipdb.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A simulated cluster under a conflict-free load, for tests that script their faults. All times are virtual. */
 final class ScriptedCluster implements AutoCloseable {
@@ -123,6 +125,29 @@ final class ScriptedCluster implements AutoCloseable {
         for (int index = 0; index < memberCount; index++) {
             assertThat(addMember(cluster.addNode(1), excludesEarlierSnapshots)).isCompleted();
         }
+    }
+
+    /** Starts {@code count} new learners, and waits until they have caught up. */
+    List<SimulatedNode> addLearners(LearnerRole role, int count) {
+        List<SimulatedNode> nodes =
+                Stream.generate(() -> cluster.addLearner(role)).limit(count).toList();
+        nodes.forEach(cluster::startNode);
+        awaitLearners(nodes);
+        return nodes;
+    }
+
+    void awaitLearners(List<SimulatedNode> nodes) {
+        simulation.awaitCondition(
+                "the learners have caught up",
+                () -> nodes.stream()
+                        .allMatch(node -> node.getStatus().waitingReason().isEmpty()));
+    }
+
+    /** Returns the transactions that {@code node} has received since {@code startNanos}. */
+    List<TransactionRecord> listTransactions(SimulatedNode node, long startNanos) {
+        return getHistory().stream()
+                .filter(record -> record.getNodeId() == node.getId() && record.getStartNanos() >= startNanos)
+                .toList();
     }
 
     /** Checks that all running members commit, and then the whole history. */

@@ -7,28 +7,33 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 
-/** Tells by its first byte whether an accepted connection belongs to the protocol or to {@link TransferLinks}. */
+/** Tells by its first byte whether an accepted connection belongs to the protocol, to {@link TransferLinks} or to a learner. */
 final class ConnectionSelector extends ReadTimeoutHandler {
     /** Precedes the TLS handshake of a transfer connection. No TLS record starts with it. */
     static final byte TRANSFER_MARKER = 'T';
+
+    static final byte LEARNER_MARKER = 'L';
 
     private static final int FIRST_BYTE_TIMEOUT_SECONDS = 10;
 
     private final ChannelHandler protocolInitializer;
     private final TransferLinks transferLinks;
+    private final TcpLearnerLinks learnerLinks;
 
-    private ConnectionSelector(ChannelHandler protocolInitializer, TransferLinks transferLinks) {
+    private ConnectionSelector(
+            ChannelHandler protocolInitializer, TransferLinks transferLinks, TcpLearnerLinks learnerLinks) {
         super(FIRST_BYTE_TIMEOUT_SECONDS);
         this.protocolInitializer = protocolInitializer;
         this.transferLinks = transferLinks;
+        this.learnerLinks = learnerLinks;
     }
 
     static ChannelInitializer<Channel> createInitializer(
-            ChannelHandler protocolInitializer, TransferLinks transferLinks) {
+            ChannelHandler protocolInitializer, TransferLinks transferLinks, TcpLearnerLinks learnerLinks) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                channel.pipeline().addLast(new ConnectionSelector(protocolInitializer, transferLinks));
+                channel.pipeline().addLast(new ConnectionSelector(protocolInitializer, transferLinks, learnerLinks));
             }
         };
     }
@@ -39,6 +44,10 @@ final class ConnectionSelector extends ReadTimeoutHandler {
         if (input.getByte(input.readerIndex()) == TRANSFER_MARKER) {
             context.pipeline().remove(this);
             transferLinks.adoptChannel(context.channel(), input.skipBytes(1));
+        } else if (input.getByte(input.readerIndex()) == LEARNER_MARKER) {
+            context.pipeline().remove(this);
+            learnerLinks.acceptChannel(context.channel());
+            context.pipeline().fireChannelRead(input.skipBytes(1));
         } else {
             context.pipeline().remove(this).addLast(protocolInitializer).fireChannelRead(input);
         }

@@ -76,14 +76,17 @@ final class PacketDecoder extends ByteToMessageDecoder {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         // Resets and timeouts are routine. TLS and protocol errors arrive as DecoderException.
         if (!hasFailed && !(cause instanceof IOException)) {
-            String host = context.channel().remoteAddress() instanceof InetSocketAddress address
-                    ? address.getHostString()
-                    : "an unknown host";
-
-            warnings.logWarning("Closed a peer connection with " + host + ": " + describeFailure(cause));
+            logFailure(warnings, context.channel(), cause);
         }
         hasFailed = true;
         context.close();
+    }
+
+    static void logFailure(ThrottledWarnings warnings, Channel channel, Throwable cause) {
+        String host = channel.remoteAddress() instanceof InetSocketAddress address
+                ? address.getHostString()
+                : "an unknown host";
+        warnings.logWarning("Closed a peer connection with " + host + ": " + describeFailure(cause));
     }
 
     private static String describeFailure(Throwable failure) {

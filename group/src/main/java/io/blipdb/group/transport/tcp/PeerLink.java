@@ -198,7 +198,7 @@ final class PeerLink {
                     ? ""
                     : "the certificate for " + subject + " is no member's";
         }
-        return subject.equals("CN=" + address.name())
+        return address.matchesSubject(subject)
                 ? ""
                 : "member id " + neighborId + " belongs to " + address.name() + ", but the certificate is for "
                         + subject;

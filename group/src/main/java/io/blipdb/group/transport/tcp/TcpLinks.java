@@ -48,7 +48,7 @@ public final class TcpLinks implements Links {
     }
 
     /** Listens on {@code address}, which is also the source address of dials. Call it before anything else. */
-    public ChannelFuture bind(InetSocketAddress address, LinkListener listener) {
+    public ChannelFuture bind(InetSocketAddress address, LinkListener listener, TcpLearnerLinks learnerLinks) {
         Bootstrap bootstrap = Channels.createBootstrap(eventLoop, address.getAddress());
         ThrottledWarnings warnings = new ThrottledWarnings();
         context = new LinkContext(
@@ -72,7 +72,8 @@ public final class TcpLinks implements Links {
                                         handshake -> getNeighbor(handshake.senderId())
                                                 .getLink(handshake.trafficClass()),
                                         warnings)),
-                        transferLinks))
+                        transferLinks,
+                        learnerLinks))
                 .bind(address)
                 .addListener((ChannelFuture binding) -> {
                     if (binding.isSuccess()) {

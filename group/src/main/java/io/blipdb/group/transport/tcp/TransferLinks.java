@@ -51,6 +51,7 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     private final PeerTls tls;
     private final Bootstrap bootstrap;
     private volatile List<PeerAddress> peers = List.of();
+    private volatile List<PeerAddress> furtherPeers = List.of();
     private volatile BiConsumer<Integer, byte[]> receiver = (_, _) -> {};
 
     public TransferLinks(PeerTls tls, InetAddress sourceAddress) {
@@ -70,8 +71,10 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
                 connections.stream().min(Comparator.comparingInt(TransferConnection::getSendSurplus));
         connection.ifPresent(chosen -> chosen.sendPayload(payload));
         if (connections.size() < CONNECTION_COUNT && !eventLoop.isShuttingDown() && recentlyDialedIds.add(memberId)) {
-            eventLoop.execute(() ->
-                    peers.stream().filter(peer -> peer.memberId() == memberId).forEach(this::dialPeer));
+            eventLoop.execute(() -> streamPeers()
+                    .filter(peer -> peer.memberId() == memberId)
+                    .limit(1)
+                    .forEach(this::dialPeer));
             eventLoop.schedule(() -> recentlyDialedIds.remove(memberId), DIAL_INTERVAL_MILLIS, MILLISECONDS);
         }
         return connection.isPresent();
@@ -85,6 +88,11 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     void setPeers(List<PeerAddress> peers) {
         this.peers = List.copyOf(peers);
         unlistedIdsBySubject.clear();
+    }
+
+    /** See {@link io.blipdb.group.transport.LearnerLinks#setTransferPeers}. */
+    void setFurtherPeers(List<PeerAddress> peers) {
+        furtherPeers = List.copyOf(peers);
     }
 
     void addUnlistedPeer(String subject, int memberId) {
@@ -109,8 +117,8 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     /** Starts sending on {@code connection}, and returns the id of the member that {@code subject} names, if any. */
     OptionalInt registerConnection(TransferConnection connection, String subject) {
         OptionalInt memberId = Stream.concat(
-                        peers.stream()
-                                .filter(peer -> subject.equals("CN=" + peer.name()))
+                        streamPeers()
+                                .filter(peer -> peer.matchesSubject(subject))
                                 .map(PeerAddress::memberId),
                         Stream.ofNullable(unlistedIdsBySubject.get(subject)))
                 .mapToInt(Integer::intValue)
@@ -125,6 +133,10 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
 
     void deliverPayload(int senderId, byte[] payload) {
         receiver.accept(senderId, payload);
+    }
+
+    private Stream<PeerAddress> streamPeers() {
+        return Stream.concat(peers.stream(), furtherPeers.stream());
     }
 
     private List<TransferConnection> getConnections(int memberId) {

@@ -51,16 +51,19 @@ public final class NodeProcess {
         coreThread = new SimulatedThread(scheduler, gate, gate, () -> drawDelayNanos(WAKE_UP_NANOS), this::flushGroup);
         clientThread = createThread(gate, WAKE_UP_NANOS);
         transport = new NodeTransport(node.getId(), context);
+        var learnerLinks = new SimulatedLearnerLinks(config, context, coreThread);
         group = new ProtocolGroup(
                 config,
                 openLog(),
                 context.variant().decorateWitness(node, node.getWitness()),
                 transport.getTransport(),
+                learnerLinks,
                 TransferPath.NONE,
                 coreThread,
                 scheduler.getRandom(),
                 node::recordGroupEvent);
         transport.startReceiving(context.variant().decorateListener(group), coreThread);
+        learnerLinks.startReceiving(group);
         Store durableStore = node.getStorage().store();
         store = context.profile().buffered() ? new DrainedStore(durableStore) : durableStore;
         replica = createReplica(context.variant().decorateGroup(new ObservedGroup(group, node, context, coreThread)));

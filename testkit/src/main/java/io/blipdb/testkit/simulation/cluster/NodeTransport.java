@@ -1,6 +1,7 @@
 package io.blipdb.testkit.simulation.cluster;
 
 import com.google.common.primitives.Bytes;
+import io.blipdb.group.Member;
 import io.blipdb.group.transport.Links;
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.RoutingTransport;
@@ -24,7 +25,8 @@ final class NodeTransport implements Transport, Links {
     NodeTransport(int nodeId, SimulationContext context) {
         this.nodeId = nodeId;
         this.network = context.network();
-        this.router = context.profile().routed() ? new RoutingTransport(nodeId, this) : null;
+        this.router =
+                context.profile().routed() && !Member.isLearnerId(nodeId) ? new RoutingTransport(nodeId, this) : null;
     }
 
     Transport getTransport() {

@@ -1,11 +1,16 @@
 package io.blipdb.testkit.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.BufferLimits;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Learner;
+import io.blipdb.group.LearnerIdentity;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.testkit.simulation.invariant.ReportedMembers;
@@ -15,12 +20,17 @@ import java.nio.file.FileSystem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nodes of one simulation, and the member list that the operator has put in their configuration files. */
 public final class SimulatedCluster implements AutoCloseable {
+    private static final long PROMOTION_ID = 1L << 40;
+
     private final SimulationContext context;
     private final FileSystem fileSystem = Jimfs.newFileSystem(Configuration.unix());
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -29,6 +39,8 @@ public final class SimulatedCluster implements AutoCloseable {
     /** By node id: the members that existed when its file was generated. */
     private final List<List<Member>> generatedMemberLists = new ArrayList<>();
 
+    private final Map<Integer, SimulatedNode> learnerNodesById = new TreeMap<>();
+    private final Map<Integer, Learner> learnersById = new TreeMap<>();
     private boolean areFilesUpdated = true;
 
     public SimulatedCluster(SimulationContext context) {
@@ -52,7 +64,52 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public SimulatedNode getNode(int id) {
-        return nodes.get(id);
+        return Member.isLearnerId(id) ? requireNonNull(learnerNodesById.get(id)) : nodes.get(id);
+    }
+
+    public List<SimulatedNode> getLearnerNodes() {
+        return List.copyOf(learnerNodesById.values());
+    }
+
+    public List<SimulatedNode> getNodesAndLearners() {
+        return Stream.concat(nodes.stream(), learnerNodesById.values().stream()).toList();
+    }
+
+    public Learner getLearner(SimulatedNode node) {
+        return requireNonNull(learnersById.get(node.getId()));
+    }
+
+    /** Provisions a stopped replica or standby with an empty disk. */
+    @CanIgnoreReturnValue
+    public SimulatedNode addLearner(LearnerRole role) {
+        int id = Member.ID_LIMIT + learnersById.size();
+        SimulatedNode node = new SimulatedNode(id, context, fileSystem.getPath("/transfer" + id));
+        learnerNodesById.put(id, node);
+        context.network().addNode(id);
+        issueLearner(node, role, 1);
+        return node;
+    }
+
+    /** Stops the learner, and gives its id to a new one with an empty disk. */
+    public void replaceLearner(SimulatedNode node) {
+        LearnerIdentity identity = getLearner(node).identity();
+        node.replaceStorage(NodeStorage.createEmpty(context.scheduler().getRandom()));
+        issueLearner(node, identity.role(), identity.generation() + 1);
+    }
+
+    private void issueLearner(SimulatedNode node, LearnerRole role, long generation) {
+        var identity =
+                new LearnerIdentity(role + "-" + node.getId() + "-" + generation, role, node.getId(), generation);
+        learnersById.put(
+                node.getId(),
+                new Learner(
+                        identity,
+                        "simulated",
+                        node.getId(),
+                        node.getId() + 1,
+                        1,
+                        "zone" + node.getId() % 2,
+                        role == LearnerRole.REPLICA ? Learner.DEFAULT_POOL : ""));
     }
 
     /** Provisions a stopped node with an empty disk. */
@@ -68,7 +125,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Starts {@code node} unless it is running. */
     public void startNode(SimulatedNode node) {
-        if (!node.isRunning()) {
+        if (!node.isRunning() && Member.isLearnerId(node.getId())) {
+            startNode(node, areFilesUpdated ? listedMembers : generatedMemberLists.getFirst(), StartMode.JOIN);
+        } else if (!node.isRunning()) {
             // The operator's copies hold the founding permit until a member is added; here it never expires.
             boolean hasPermit = nodes.size() == context.profile().weights().size();
             startNode(
@@ -79,6 +138,15 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public void startNode(SimulatedNode node, List<Member> members, StartMode startMode) {
+        startProcess(node, members, startMode, 0);
+    }
+
+    /** Starts {@code node}, whose disk was a standby's, as one of {@code members}. */
+    public void startPromotedNode(SimulatedNode node, List<Member> members) {
+        startProcess(node, members, StartMode.JOIN, PROMOTION_ID);
+    }
+
+    private void startProcess(SimulatedNode node, List<Member> members, StartMode startMode, long promotionId) {
         node.startProcess(new GroupConfig(
                 node.getId(),
                 members,
@@ -86,7 +154,9 @@ public final class SimulatedCluster implements AutoCloseable {
                 context.profile().evictionTimeout(),
                 context.variant().decorateStartMode(startMode),
                 BufferLimits.MAX,
-                context.variant().getVersions(node.getId())));
+                context.variant().getVersions(node.getId()),
+                learnersById.get(node.getId()),
+                promotionId));
     }
 
     /** Returns the members according to the running node that has applied the most. */
@@ -143,7 +213,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        nodes.stream()
+        getNodesAndLearners().stream()
                 .filter(SimulatedNode::isRunning)
                 .forEach(node -> node.getProcess().closeStore());
         try {
@@ -155,7 +225,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
     @Override
     public String toString() {
-        return nodes.stream()
+        return getNodesAndLearners().stream()
                 .map(node -> "\n  " + node + (node.isRunning() ? describeStatus(node.getStatus()) : " is stopped"))
                 .collect(Collectors.joining());
     }

@@ -7,7 +7,9 @@ import io.blipdb.testkit.simulation.environment.SimulatedNetwork;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.invariant.GroupInvariants;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -25,7 +27,8 @@ public record SimulationContext(
         GroupInvariants invariants,
         DeltaEvaluator deltaEvaluator,
         List<Consumer<Delivery.Message>> messageListeners,
-        List<Consumer<SimulatedNode>> protocolStepListeners) {
+        List<Consumer<SimulatedNode>> protocolStepListeners,
+        Map<Integer, SimulatedLearnerLinks> learnerLinksByNodeId) {
     public SimulationContext(
             Scheduler scheduler, ClusterProfile profile, Variant variant, Trace trace, DeltaEvaluator deltaEvaluator) {
         this(
@@ -37,6 +40,7 @@ public record SimulationContext(
                 new GroupInvariants(),
                 deltaEvaluator,
                 new ArrayList<>(),
-                new ArrayList<>());
+                new ArrayList<>(),
+                new HashMap<>());
     }
 }

@@ -3,6 +3,7 @@ package io.blipdb.testkit.simulation.environment;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.blipdb.group.transport.TrafficClass;
+import java.time.Duration;
 
 /** One direction of the connection between two nodes. */
 public final class SimulatedLink {
@@ -16,6 +17,7 @@ public final class SimulatedLink {
     private final long[] lastArrivalNanos = new long[TrafficClass.values().length];
     private long bulkIdleNanos;
     private int lossPercent;
+    private long extraLatencyNanos;
 
     SimulatedLink(Scheduler scheduler, NetworkProfile profile) {
         this.scheduler = scheduler;
@@ -26,6 +28,11 @@ public final class SimulatedLink {
     public Runnable dropPackets(int percent) {
         lossPercent += percent;
         return () -> lossPercent -= percent;
+    }
+
+    /** Makes the link a long one, such as that to another region. */
+    public void addLatency(Duration latency) {
+        extraLatencyNanos += latency.toNanos();
     }
 
     /** Delays all packets, as TCP does across a cut, until the returned action runs. */
@@ -68,7 +75,7 @@ public final class SimulatedLink {
         long latencyNanos =
                 profile.latencyNanos() * 3 / 4 + scheduler.getRandom().nextLong(profile.latencyNanos() / 2);
         int index = trafficClass.ordinal();
-        lastArrivalNanos[index] = Math.max(lastArrivalNanos[index], departureNanos + latencyNanos);
+        lastArrivalNanos[index] = Math.max(lastArrivalNanos[index], departureNanos + latencyNanos + extraLatencyNanos);
         return lastArrivalNanos[index];
     }
 

@@ -1,11 +1,15 @@
 package io.blipdb.testkit.simulation.environment;
 
+import io.blipdb.group.Member;
 import io.blipdb.group.transport.TrafficClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A full mesh of links. A packet reaches whichever process runs on its destination when it arrives. */
 public final class SimulatedNetwork {
@@ -14,16 +18,28 @@ public final class SimulatedNetwork {
         void onPacket(int senderId, TrafficClass trafficClass, byte[] packet);
     }
 
-    private final SimulatedLink[][] links;
-    private final Receiver[] receivers;
+    private final Scheduler scheduler;
+    private final NetworkProfile profile;
+    private final SimulatedLink[][] links = new SimulatedLink[Member.NODE_ID_LIMIT][];
+    private final Receiver[] receivers = new Receiver[Member.NODE_ID_LIMIT];
+    private final Set<Integer> nodeIds = new TreeSet<>();
 
     public SimulatedNetwork(Scheduler scheduler, NetworkProfile profile, int nodeCount) {
-        links = new SimulatedLink[nodeCount][nodeCount];
-        for (SimulatedLink[] row : links) {
-            Arrays.setAll(row, _ -> new SimulatedLink(scheduler, profile));
-        }
-        receivers = new Receiver[nodeCount];
+        this.scheduler = scheduler;
+        this.profile = profile;
+        IntStream.range(0, nodeCount).forEach(this::addNode);
         Arrays.fill(receivers, (Receiver) (_, _, _) -> {});
+    }
+
+    /** Connects {@code nodeId} to all other nodes, unless it is connected. */
+    public void addNode(int nodeId) {
+        if (nodeIds.add(nodeId)) {
+            links[nodeId] = new SimulatedLink[Member.NODE_ID_LIMIT];
+            for (int otherId : nodeIds) {
+                links[nodeId][otherId] = new SimulatedLink(scheduler, profile);
+                links[otherId][nodeId] = new SimulatedLink(scheduler, profile);
+            }
+        }
     }
 
     public SimulatedLink getLink(int senderId, int receiverId) {
@@ -42,8 +58,8 @@ public final class SimulatedNetwork {
     /** Applies {@code fault} to the links whose sender and receiver ids match, and returns the action that ends it. */
     public Runnable impairLinks(BiPredicate<Integer, Integer> selector, Function<SimulatedLink, Runnable> fault) {
         List<Runnable> repairs = new ArrayList<>();
-        for (int senderId = 0; senderId < links.length; senderId++) {
-            for (int receiverId = 0; receiverId < links.length; receiverId++) {
+        for (int senderId : nodeIds) {
+            for (int receiverId : nodeIds) {
                 if (selector.test(senderId, receiverId)) {
                     repairs.add(fault.apply(links[senderId][receiverId]));
                 }

@@ -82,6 +82,9 @@ public final class FaultSchedule {
             }
         });
         scheduleNextFault();
+        if (!cluster.getLearnerNodes().isEmpty()) {
+            scheduleNextLearnerFault(new LearnerFaults(cluster).listFaults());
+        }
     }
 
     /** Ends all faults and injects no more. */
@@ -99,6 +102,13 @@ public final class FaultSchedule {
                     scheduler.drawElement(faults),
                     targetsSequencer ? cluster.findSequencer().orElse(anyNode) : anyNode);
             scheduleNextFault();
+        });
+    }
+
+    private void scheduleNextLearnerFault(List<Fault> learnerFaults) {
+        scheduleWhileActive((long) (2 * meanGapNanos * scheduler.getRandom().nextExponential()), () -> {
+            injectFault(scheduler.drawElement(learnerFaults), scheduler.drawElement(cluster.getLearnerNodes()));
+            scheduleNextLearnerFault(learnerFaults);
         });
     }
 

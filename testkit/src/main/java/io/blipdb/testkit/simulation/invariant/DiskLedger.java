@@ -1,5 +1,6 @@
 package io.blipdb.testkit.simulation.invariant;
 
+import io.blipdb.group.LearnerIdentity;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Metadata;
@@ -49,6 +50,10 @@ public final class DiskLedger {
         List<VoterSet> sets = new ArrayList<>(delivered.decodeMembership().voterSets());
         voterSetsBySeqno.tailMap(delivered.position().seqno(), false).values().forEach(sets::addAll);
         return sets;
+    }
+
+    public boolean isRevoked(LearnerIdentity identity) {
+        return delivered != null && delivered.decodeMembership().roster().isRevoked(identity);
     }
 
     void recordDelivered(ResumePoint point) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Only a background broadcast may be passed, and only by one that is not.
  */
 public final class ExactlyOnce {
-    private final long[] lastOrderedIds = new long[Member.ID_LIMIT];
-    private final long[] lastOrderedBackgroundIds = new long[Member.ID_LIMIT];
+    private final long[] lastOrderedIds = new long[Member.NODE_ID_LIMIT];
+    private final long[] lastOrderedBackgroundIds = new long[Member.NODE_ID_LIMIT];
     private final Set<Long> backgroundIds = new HashSet<>();
     private final Set<Long> orderedIds = new HashSet<>();
     private final Set<Long> rejectedIds = new HashSet<>();

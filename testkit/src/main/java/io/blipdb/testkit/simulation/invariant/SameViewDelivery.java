@@ -13,7 +13,7 @@ import java.util.Map;
  */
 public final class SameViewDelivery {
     private final Map<Long, Long> sendSeqnoByBroadcastId = new HashMap<>();
-    private final long[] lastExclusionSeqnos = new long[Member.ID_LIMIT];
+    private final long[] lastExclusionSeqnos = new long[Member.NODE_ID_LIMIT];
 
     /** {@code primarySeqno} is what the origin had delivered when it last became primary. */
     public void recordBroadcast(long broadcastId, long primarySeqno) {

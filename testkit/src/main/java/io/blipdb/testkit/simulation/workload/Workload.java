@@ -112,7 +112,7 @@ public final class Workload {
             if (!running) {
                 return;
             }
-            SimulatedNode node = scheduler.drawElement(cluster.getNodes());
+            SimulatedNode node = scheduler.drawElement(cluster.getNodesAndLearners());
             if (node.isRunning()) {
                 submitTransaction(node, drawOperation(profile));
             }

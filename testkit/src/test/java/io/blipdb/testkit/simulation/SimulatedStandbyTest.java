@@ -1,0 +1,146 @@
+package io.blipdb.testkit.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.LearnerRole;
+import io.blipdb.group.Member;
+import io.blipdb.testkit.simulation.cluster.NodeStorage;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Standbys at a round trip of 80 ms from a cluster under load. */
+class SimulatedStandbyTest {
+    @Test
+    void standbyFollowsOutsideTheViewAndResumesAfterAnOutage() {
+        try (var test = new ScriptedCluster(3)) {
+            GroupStatus before = test.getStatus();
+            SimulatedNode standby = addStandbys(test, 1).getFirst();
+
+            for (int sample = 0; sample < 20; sample++) {
+                test.runForMillis(100);
+                assertThat(test.getStatus().learners().getFirst().lagNanos()).isLessThan(MILLISECONDS.toNanos(200));
+            }
+            Runnable repair = test.network.isolateNode(standby);
+            test.runForMillis(30_000);
+            repair.run();
+            test.verifyRecovery();
+
+            assertThat(test.getStatus().view()).isEqualTo(before.view());
+            assertThat(test.findMaxLatency(List.of(standby))).isLessThan(Duration.ofMillis(25));
+            assertThat(test.listTransactions(standby, 0))
+                    .isNotEmpty()
+                    .allMatch(record -> record.getOutcome() == TransactionRecord.Outcome.FAILED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void promotionContinuesTheLongestLogWithoutAFullCopy(int longestIndex) {
+        try (var test = new ScriptedCluster(3)) {
+            List<SimulatedNode> standbys = addStandbys(test, 3);
+            long oldClusterId = test.getStatus().clusterId();
+            for (SimulatedNode standby : standbys) {
+                test.runForMillis(500);
+                if (!standby.equals(standbys.get(longestIndex))) {
+                    standby.losePower();
+                }
+            }
+            test.runForMillis(500);
+
+            promoteStandbys(test, standbys);
+
+            assertThat(test.getStatus().clusterId()).isNotEqualTo(oldClusterId);
+            assertThat(test.getStatus().learners()).isEmpty();
+            assertThat(test.trace.getCounts().count("full copy needed")).isZero();
+            // The history includes every commit of the old cluster.
+            test.startLoad();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void promotedClusterWaitsForEveryStandbyAndThenSurvivesFailures() {
+        try (var test = new ScriptedCluster(3)) {
+            List<SimulatedNode> standbys = addStandbys(test, 3);
+            List<SimulatedNode> members = moveToMembers(test, standbys);
+
+            members.subList(0, 2).forEach(node -> startPromoted(test, node));
+            test.runForMillis(5000);
+            assertThat(members).noneMatch(SimulatedNode::isPrimary);
+
+            startPromoted(test, members.getLast());
+            test.startLoad();
+            test.simulation.awaitCommits();
+            members.getFirst().replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+            test.simulation.awaitCommits();
+            startPromoted(test, members.getFirst());
+            test.simulation.awaitCommits();
+            members.forEach(SimulatedNode::losePower);
+            members.forEach(node -> startPromoted(test, node));
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void standbyOfTheOldClusterIsRefusedByThePromotedOne() {
+        try (var test = new ScriptedCluster(3)) {
+            List<SimulatedNode> standbys = addStandbys(test, 4);
+            standbys.getLast().kill();
+            promoteStandbys(test, standbys.subList(0, 3));
+
+            test.cluster.startNode(standbys.getLast());
+            test.runForMillis(2000);
+
+            assertThat(standbys.getLast().getStatus().waitingReason())
+                    .contains("its data directory belongs to cluster");
+        }
+    }
+
+    private static List<SimulatedNode> addStandbys(ScriptedCluster test, int count) {
+        List<SimulatedNode> standbys = test.addLearners(LearnerRole.STANDBY, count);
+        test.cluster
+                .getContext()
+                .network()
+                .impairLinks(
+                        (senderId, receiverId) -> Member.isLearnerId(senderId) != Member.isLearnerId(receiverId),
+                        link -> {
+                            link.addLatency(Duration.ofMillis(39));
+                            return () -> {};
+                        });
+        test.runForMillis(500);
+        return standbys;
+    }
+
+    private static void promoteStandbys(ScriptedCluster test, List<SimulatedNode> standbys) {
+        moveToMembers(test, standbys).forEach(node -> startPromoted(test, node));
+        test.simulation.awaitCondition("the promoted cluster serves", test.cluster::areAllPrimary);
+    }
+
+    /** Lets the running standbys receive the last commit, and then gives their disks to the nodes with the members' ids. */
+    private static List<SimulatedNode> moveToMembers(ScriptedCluster test, List<SimulatedNode> standbys) {
+        test.simulation.verifyHistory();
+        test.runForMillis(100);
+        List<SimulatedNode> members = test.cluster.getNodes();
+        for (int index = 0; index < members.size(); index++) {
+            standbys.get(index).kill();
+            members.get(index).losePower();
+            members.get(index).replaceStorage(standbys.get(index).getStorage().snapshotVolume());
+        }
+        return members;
+    }
+
+    private static void startPromoted(ScriptedCluster test, SimulatedNode node) {
+        List<Member> members = test.cluster.getNodes().stream()
+                .map(member -> new Member(
+                        member.getId(), "promoted" + member.getId(), "simulated", member.getId(), "remote", 1))
+                .toList();
+        test.cluster.startPromotedNode(node, members);
+    }
+}
