@@ -24,6 +24,11 @@ public interface StoreCursor extends AutoCloseable {
         return OptionalLong.empty();
     }
 
+    /** Returns a lower estimate of the deleted keys that the steps so far have passed. */
+    default long getSkippedKeyCount() {
+        return 0;
+    }
+
     byte[] getKey();
 
     /** Like {@link #next()}, it may need the disk. */

@@ -11,19 +11,19 @@ import org.jspecify.annotations.Nullable;
 /** A snapshot whose contents never change, while drains move them from its layers into its base. */
 final class BufferedSnapshot implements StoreSnapshot {
     private final SnapshotRegistry registry;
-    private final ScanStartCache scanStarts;
-    private final long scanStartVersion;
 
     /** Includes replaced bases, which a read in progress may still use. Guarded by the registry. */
     private final List<CachedSnapshot> retainedBases = new ArrayList<>(2);
 
     private volatile LayerStack stack;
 
-    BufferedSnapshot(SnapshotRegistry registry, LayerStack stack, ScanStartCache scanStarts, long scanStartVersion) {
+    /** Updated without synchronization, because each value is correct. */
+    private volatile KeyGaps gaps;
+
+    BufferedSnapshot(SnapshotRegistry registry, LayerStack stack, KeyGaps gaps) {
         this.registry = registry;
         this.stack = stack;
-        this.scanStarts = scanStarts;
-        this.scanStartVersion = scanStartVersion;
+        this.gaps = gaps;
         retainedBases.add(stack.base().retain());
     }
 
@@ -54,7 +54,16 @@ final class BufferedSnapshot implements StoreSnapshot {
         stack = previous.removeOldestLayer(newBase);
     }
 
-    byte @Nullable [] findFirstKey(byte[] from, byte[] to, ScanStartCache.Seek seek) {
-        return scanStarts.findFirstKey(from, to, scanStartVersion, seek);
+    KeyGaps getGaps() {
+        return gaps;
+    }
+
+    /** Keeps {@code found}, gaps of this snapshot that a scan of {@code scanned} has passed, for this and later ones. */
+    void recordGaps(KeyGaps found, LayerStack scanned, boolean cacheOnly) {
+        if (!found.isEmpty()) {
+            KeyGaps known = gaps;
+            gaps = known.addGaps(found);
+            registry.recordGaps(found, scanned, cacheOnly);
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.blipdb.storage.buffer;
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.CacheMissException;
-import io.blipdb.storage.StoreCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,7 @@ final class LayerCursor {
     private final int layerIndex;
     private final TrieCursor trieCursor;
     private final @Nullable LayerCursor olderLayer;
-    private final StoreCursor baseCursor;
+    private final BaseCursor baseCursor;
     private final boolean cacheOnly;
     private final boolean hasRangeTombstone;
     private long address;
@@ -27,7 +26,7 @@ final class LayerCursor {
             int layerIndex,
             TrieCursor trieCursor,
             @Nullable LayerCursor olderLayer,
-            StoreCursor baseCursor,
+            BaseCursor baseCursor,
             boolean cacheOnly,
             boolean hasRangeTombstone) {
         this.layerIndex = layerIndex;
@@ -39,22 +38,19 @@ final class LayerCursor {
     }
 
     /** Moves {@code cursor}, or {@code baseCursor} if it is null, and returns the key, or null at the end. */
-    static byte @Nullable [] findNextKey(@Nullable LayerCursor cursor, StoreCursor baseCursor, Layer[] layers) {
-        if (cursor != null) {
-            return cursor.findNextKey(layers);
-        }
-        return baseCursor.next() ? baseCursor.getKey() : null;
+    static byte @Nullable [] findNextKey(@Nullable LayerCursor cursor, BaseCursor baseCursor, Layer[] layers) {
+        return cursor == null ? baseCursor.findNextKey() : cursor.findNextKey(layers);
     }
 
-    /** Implements {@link StoreCursor#skipEntries} within the one layer, or the base, that has the current key. */
+    /** Implements {@link SnapshotCursor#skipEntries} within the one layer, or the base, that has the current key. */
     static int skipEntries(
             @Nullable LayerCursor cursor,
-            StoreCursor baseCursor,
+            BaseCursor baseCursor,
             Layer[] layers,
             byte @Nullable [] bound,
             int maxCount) {
         if (cursor == null) {
-            return baseCursor.skipEntries(bound, maxCount);
+            return baseCursor.getCursor().skipEntries(bound, maxCount);
         }
         if (cursor.order == 0 || cursor.hasRangeTombstone) {
             return 0;
@@ -77,18 +73,21 @@ final class LayerCursor {
     }
 
     /** Returns the value of the key that {@link #findNextKey} returned for the same arguments. */
-    static byte[] readValue(@Nullable LayerCursor cursor, StoreCursor baseCursor, boolean prefixOnly) {
+    static byte[] readValue(@Nullable LayerCursor cursor, BaseCursor baseCursor, boolean prefixOnly) {
         for (LayerCursor source = cursor; source != null; source = source.olderLayer) {
             if (source.order <= 0 && source.entry != null) {
                 return prefixOnly ? source.entry.copyValuePrefix() : source.entry.copyValue();
             }
         }
-        return prefixOnly ? baseCursor.getValuePrefix() : baseCursor.getValue();
+        return prefixOnly
+                ? baseCursor.getCursor().getValuePrefix()
+                : baseCursor.getCursor().getValue();
     }
 
     private byte @Nullable [] findNextKey(Layer[] layers) {
         WriteBuffer buffer = layers[layerIndex].buffer();
         long version = layers[layerIndex].version();
+        byte[] previousKey = order <= 0 ? entryKey : olderKey;
         for (int skipCount = 0; !cacheOnly || skipCount < CacheMissException.MAX_SKIPPED_KEY_COUNT; skipCount++) {
             if (order <= 0) {
                 address = buffer.findNextAddress(trieCursor, version);
@@ -101,6 +100,9 @@ final class LayerCursor {
             order = compareKeys();
             byte[] key = order <= 0 ? entryKey : olderKey;
             if (key == null || isLive(key, buffer, version)) {
+                if (skipCount > 0) {
+                    baseCursor.getListener().onSkippedRun(layerIndex, previousKey, key, skipCount);
+                }
                 return key;
             }
         }

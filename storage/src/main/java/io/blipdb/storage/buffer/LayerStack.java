@@ -2,6 +2,7 @@ package io.blipdb.storage.buffer;
 
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
@@ -34,6 +35,37 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
             }
         }
         return keyCount;
+    }
+
+    /**
+     * Returns {@code gaps} without the keys that the newest {@code layerCount} layers put. With {@code cacheOnly} it
+     * returns no gaps rather than examine many keys.
+     */
+    KeyGaps excludeLiveKeys(KeyGaps gaps, int layerCount, boolean cacheOnly) {
+        KeyGaps remaining = gaps;
+        long remainingCount = cacheOnly ? 2 * CacheMissException.MAX_SKIPPED_KEY_COUNT : Long.MAX_VALUE;
+        for (int index = 0; index < layerCount && !remaining.isEmpty(); index++) {
+            WriteBuffer buffer = layers[index].buffer();
+            TrieCursor cursor = remaining.createTrieCursor();
+            for (long address; (address = buffer.findNextAddress(cursor, layers[index].version())) != NO_ADDRESS; ) {
+                if (--remainingCount < 0) {
+                    return KeyGaps.NONE;
+                }
+                Entry entry = buffer.getArena().getEntry(address);
+                remaining = entry.isTombstone() ? remaining : remaining.excludeKey(entry.copyKey());
+            }
+        }
+        return remaining;
+    }
+
+    /** Returns how many of the newest layers hold the writes since {@code earlier}, or -1 if some are drained. */
+    int countChangedLayers(LayerStack earlier) {
+        for (int index = 0; index < layers.length && earlier.layers.length > 0; index++) {
+            if (layers[index].buffer().equals(earlier.layers[0].buffer())) {
+                return layers[index].version() == earlier.layers[0].version() ? index : index + 1;
+            }
+        }
+        return -1;
     }
 
     LayerStack addNewestLayer(Layer layer) {

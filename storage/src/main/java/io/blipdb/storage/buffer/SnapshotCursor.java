@@ -1,6 +1,7 @@
 package io.blipdb.storage.buffer;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.index.SearchKey;
@@ -8,21 +9,39 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor of a {@link BufferedSnapshot}. When a drain removes a layer, it reopens behind its current key. */
-final class SnapshotCursor implements StoreCursor {
+/**
+ * A cursor of a {@link BufferedSnapshot}. It opens the layers for one section of its range at a time, which ends at the
+ * next of the snapshot's {@link KeyGaps}. When a drain removes a layer, it reopens behind its current key.
+ */
+final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
     private static final String NOT_POSITIONED = "The cursor is not positioned on an entry";
+
+    /** Stepping over this many deleted keys takes longer than opening a section. */
+    private static final int MIN_GAP_KEY_COUNT = 64;
 
     private final BufferedSnapshot snapshot;
     private final byte[] from;
     private final byte[] to;
     private final boolean reverse;
     private final boolean cacheOnly;
-    private @Nullable StoreCursor baseCursor;
+    private byte[] sectionFrom;
+    private byte[] sectionTo;
+
+    /** The gap at which the section ends, or null if it is the last one. */
+    private @Nullable KeyGap nextGap;
+
+    private @Nullable BaseCursor baseCursor;
     private @Nullable LayerCursor newestLayer;
     private int layerCount;
 
-    /** Set from a skip to the next step, during which {@code key} is outdated and the cursor cannot reopen. */
+    /** Set during a step, and from a skip to the next step, when {@code key} is outdated and the cursor cannot reopen. */
     private @Nullable LayerStack pinnedStack;
+
+    /** A shorter run is not recorded, so that a long scan does not replace all gaps. */
+    private long minRecordedKeyCount = MIN_GAP_KEY_COUNT;
+
+    /** Whether live keys may lie between a cursor's previous key and its next one. */
+    private boolean hasSkippedEntries;
 
     private byte @Nullable [] key;
     private boolean exhausted;
@@ -33,6 +52,8 @@ final class SnapshotCursor implements StoreCursor {
         this.snapshot = snapshot;
         this.from = from;
         this.to = to;
+        this.sectionFrom = from;
+        this.sectionTo = to;
         this.reverse = reverse;
         this.cacheOnly = cacheOnly;
         this.exhausted = Arrays.compareUnsigned(from, to) >= 0;
@@ -44,16 +65,9 @@ final class SnapshotCursor implements StoreCursor {
             return false;
         }
         LayerStack stack = pinnedStack == null ? snapshot.getStack() : pinnedStack;
+        pinnedStack = stack;
+        key = findNextKey(stack);
         pinnedStack = null;
-        if (key == null || baseCursor == null) {
-            key = reverse
-                    ? openRange(stack, from, to)
-                    : snapshot.findFirstKey(from, to, start -> openRange(stack, start, to));
-        } else if (stack.layers().length == layerCount) {
-            key = LayerCursor.findNextKey(newestLayer, baseCursor, stack.layers());
-        } else {
-            key = reverse ? openRange(stack, from, key) : openRange(stack, Arrays.copyOf(key, key.length + 1), to);
-        }
         exhausted = key == null;
         if (!exhausted) {
             entryCount++;
@@ -72,6 +86,7 @@ final class SnapshotCursor implements StoreCursor {
         }
         pinnedStack = stack;
         int skipCount = LayerCursor.skipEntries(newestLayer, baseCursor, stack.layers(), bound, maxCount);
+        hasSkippedEntries |= skipCount > 0;
         entryCount += skipCount;
         return skipCount;
     }
@@ -109,20 +124,71 @@ final class SnapshotCursor implements StoreCursor {
         closeBaseCursor();
     }
 
-    /** Returns the first key of the range in the cursor's direction. */
-    private byte @Nullable [] openRange(LayerStack stack, byte[] rangeStart, byte[] rangeEnd) {
+    @Override
+    public void onSkippedRun(int layerIndex, byte @Nullable [] previousKey, byte @Nullable [] nextKey, long keyCount) {
+        if (keyCount >= minRecordedKeyCount && !hasSkippedEntries) {
+            minRecordedKeyCount = keyCount + 1;
+            byte[] lowerKey = reverse ? nextKey : previousKey;
+            byte[] upperKey = reverse ? previousKey : nextKey;
+            recordGap(
+                    layerIndex,
+                    lowerKey == null ? sectionFrom : KeyGap.getSuccessor(lowerKey),
+                    upperKey == null ? sectionTo : upperKey);
+        }
+    }
+
+    private byte @Nullable [] findNextKey(LayerStack stack) {
+        byte[] nextKey;
+        if (key == null || baseCursor == null) {
+            nextKey = openSection(stack, from, to);
+        } else if (stack.layers().length == layerCount) {
+            nextKey = LayerCursor.findNextKey(newestLayer, baseCursor, stack.layers());
+        } else {
+            nextKey = reverse ? openSection(stack, from, key) : openSection(stack, KeyGap.getSuccessor(key), to);
+        }
+        while (nextKey == null && nextGap != null) {
+            nextKey = reverse
+                    ? openSection(stack, from, nextGap.getStart().bytes())
+                    : openSection(stack, nextGap.getEnd().bytes(), to);
+        }
+        return nextKey;
+    }
+
+    /** Opens the first section of a range, and returns its first key in the cursor's direction. */
+    private byte @Nullable [] openSection(LayerStack stack, byte[] rangeFrom, byte[] rangeTo) {
         closeBaseCursor();
-        SearchKey start = SearchKey.of(rangeStart);
-        SearchKey end = SearchKey.of(rangeEnd);
-        StoreCursor base = stack.base().openCursor(start, end, reverse, cacheOnly);
-        baseCursor = base;
+        hasSkippedEntries = false;
+        SearchKey start = SearchKey.of(rangeFrom);
+        SearchKey end = SearchKey.of(rangeTo);
+        nextGap = start.isBefore(end) ? snapshot.getGaps().findFirstGap(start, end, reverse) : null;
+        if (nextGap != null && reverse) {
+            start = nextGap.getEnd();
+        } else if (nextGap != null) {
+            end = nextGap.getStart();
+        }
+        if (!start.isBefore(end)) {
+            return null;
+        }
+        sectionFrom = start.bytes();
+        sectionTo = end.bytes();
+        byte[] firstKey = openLayers(stack, start, end);
+        if (firstKey == null && nextGap != null) {
+            // Extends the gap, whose parts would otherwise stay apart after the key between them is deleted.
+            recordGap(0, sectionFrom, sectionTo);
+        }
+        return firstKey;
+    }
+
+    private byte @Nullable [] openLayers(LayerStack stack, SearchKey start, SearchKey end) {
         layerCount = stack.layers().length;
+        var base = new BaseCursor(stack.base().openCursor(start, end, reverse, cacheOnly), layerCount, this);
+        baseCursor = base;
         newestLayer = null;
         for (int index = layerCount - 1; index >= 0; index--) {
-            boolean hasRangeTombstone = stack.layers()[index].buffer().hasRangeTombstone(rangeStart, rangeEnd);
+            boolean hasRangeTombstone = stack.layers()[index].buffer().hasRangeTombstone(sectionFrom, sectionTo);
             newestLayer = new LayerCursor(
                     index,
-                    new TrieCursor(rangeStart, rangeEnd, reverse),
+                    new TrieCursor(sectionFrom, sectionTo, reverse),
                     newestLayer,
                     base,
                     cacheOnly,
@@ -131,9 +197,16 @@ final class SnapshotCursor implements StoreCursor {
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }
 
+    /** The layers from {@code layerIndex} on have no key in the range. The newer ones may have some. */
+    private void recordGap(int layerIndex, byte[] start, byte[] end) {
+        LayerStack stack = requireNonNull(pinnedStack);
+        snapshot.recordGaps(
+                stack.excludeLiveKeys(KeyGaps.ofRange(start, end), layerIndex, cacheOnly), stack, cacheOnly);
+    }
+
     private void closeBaseCursor() {
         if (baseCursor != null) {
-            baseCursor.close();
+            baseCursor.getCursor().close();
             baseCursor = null;
         }
     }

@@ -5,17 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.cache.CachedSnapshot;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 
 /** The current layers of a store and the open snapshots of them, from one checkpoint installation to the next. */
 final class SnapshotRegistry {
     private final Set<BufferedSnapshot> snapshots = new HashSet<>();
-    private final ScanStartCache scanStarts = new ScanStartCache();
+
+    /** The gaps that readers are checking against earlier writes, less the keys that were put since they began. */
+    private final Map<Object, KeyGaps> candidateGapsByReader = new HashMap<>();
+
     private LayerStack stack;
-    private long scanStartVersion;
+    private KeyGaps gaps = KeyGaps.NONE;
     private boolean closed;
 
     /** Takes over the caller's reference to {@code base}. */
@@ -25,7 +30,7 @@ final class SnapshotRegistry {
 
     synchronized BufferedSnapshot createSnapshot() {
         checkState(!closed, "The store is closed");
-        var snapshot = new BufferedSnapshot(this, stack, scanStarts, scanStartVersion);
+        var snapshot = new BufferedSnapshot(this, stack, gaps);
         snapshots.add(snapshot);
         return snapshot;
     }
@@ -35,20 +40,32 @@ final class SnapshotRegistry {
     }
 
     /** Makes {@code mutations}, which were applied to the newest buffer, visible to later snapshots. */
-    void publishWrite(WriteBuffer buffer, List<Mutation> mutations) {
-        long version = scanStarts.recordWrite(mutations);
-        synchronized (this) {
-            scanStartVersion = version;
-            stack = stack.replaceNewestLayer(Layer.of(buffer));
-        }
+    synchronized void publishWrite(WriteBuffer buffer, List<Mutation> mutations) {
+        stack = stack.replaceNewestLayer(Layer.of(buffer));
+        gaps = gaps.applyMutations(mutations);
+        candidateGapsByReader.replaceAll((_, candidates) -> candidates.applyMutations(mutations));
     }
 
     /** Earlier snapshots keep the empty newest buffer, which equals {@code buffer} at their version of 0. */
-    void replaceEmptyBuffer(WriteBuffer buffer) {
-        long version = scanStarts.recordUnknownWrite();
+    synchronized void replaceEmptyBuffer(WriteBuffer buffer) {
+        stack = stack.replaceNewestLayer(Layer.of(buffer));
+        gaps = KeyGaps.NONE;
+        candidateGapsByReader.replaceAll((_, _) -> KeyGaps.NONE);
+    }
+
+    /** Gives later snapshots what remains of {@code found}, gaps of {@code scanned}. The writer does not wait for it. */
+    void recordGaps(KeyGaps found, LayerStack scanned, boolean cacheOnly) {
+        var reader = new Object();
+        LayerStack current;
         synchronized (this) {
-            scanStartVersion = version;
-            stack = stack.replaceNewestLayer(Layer.of(buffer));
+            current = stack;
+            candidateGapsByReader.put(reader, found);
+        }
+        int changedLayerCount = current.countChangedLayers(scanned);
+        KeyGaps checked =
+                changedLayerCount < 0 ? KeyGaps.NONE : current.excludeLiveKeys(found, changedLayerCount, cacheOnly);
+        synchronized (this) {
+            gaps = gaps.addGaps(checked.intersectGaps(requireNonNull(candidateGapsByReader.remove(reader))));
         }
     }
 

@@ -12,6 +12,9 @@ final class PageCursor implements StoreCursor {
     /** Further loads use only spare capacity, so that a long scan does not replace the contents of the cache. */
     private static final int MAX_LOAD_COUNT = 2;
 
+    /** Passing a page whose rows were all deleted takes as long as stepping over this many keys. */
+    private static final int KEYS_PER_EMPTY_PAGE = 16;
+
     private final CachedSnapshot snapshot;
     private final StoreSnapshot source;
     private final boolean reverse;
@@ -29,6 +32,7 @@ final class PageCursor implements StoreCursor {
     private int endIndex;
 
     private int loadCount;
+    private long emptyPageCount;
 
     PageCursor(
             CachedSnapshot snapshot,
@@ -70,6 +74,11 @@ final class PageCursor implements StoreCursor {
     }
 
     @Override
+    public long getSkippedKeyCount() {
+        return emptyPageCount * KEYS_PER_EMPTY_PAGE + (sourceCursor == null ? 0 : sourceCursor.getSkippedKeyCount());
+    }
+
+    @Override
     public byte[] getKey() {
         return sourceCursor != null
                 ? sourceCursor.getKey()
@@ -98,6 +107,11 @@ final class PageCursor implements StoreCursor {
         }
     }
 
+    private void enterPage(Page entered) {
+        page = entered;
+        emptyPageCount += entered.getRowCount() == 0 ? 1 : 0;
+    }
+
     private boolean moveBeyondPage() {
         while (from.isBefore(to)) {
             Page next = snapshot.findPage(from);
@@ -110,7 +124,7 @@ final class PageCursor implements StoreCursor {
                 sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);
                 return sourceCursor.next();
             }
-            page = next;
+            enterPage(next);
             rowIndex = next.findCeilingIndex(from.bytes());
             boolean lastPage = next.endsAfter(to);
             endIndex = lastPage ? next.findCeilingIndex(to.bytes()) : next.getRowCount();
@@ -132,7 +146,7 @@ final class PageCursor implements StoreCursor {
                 sourceCursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly);
                 return sourceCursor.next();
             }
-            page = previous;
+            enterPage(previous);
             rowIndex = (previous.endsAfter(to) ? previous.findCeilingIndex(to.bytes()) : previous.getRowCount()) - 1;
             boolean lastPage = !from.isBefore(previous.getStart());
             endIndex = (lastPage ? previous.findCeilingIndex(from.bytes()) : 0) - 1;

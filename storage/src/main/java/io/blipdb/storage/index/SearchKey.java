@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * A key with an order-preserving prefix: its first 15 bytes, padded with zeros, and its length, capped at 16. The two
@@ -13,6 +14,8 @@ import java.util.Arrays;
 public record SearchKey(byte[] bytes, long high, long low) {
     /** The smallest key. */
     public static final SearchKey EMPTY = new SearchKey(new byte[0], 0, 0);
+
+    public static final Comparator<SearchKey> ORDER = Comparator.comparing(SearchKey::bytes, Arrays::compareUnsigned);
 
     private static final int PREFIX_BYTES = 15;
     private static final int LENGTH_MASK = 0x3F;

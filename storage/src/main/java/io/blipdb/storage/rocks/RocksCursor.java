@@ -1,11 +1,15 @@
 package io.blipdb.storage.rocks;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.ValuePrefixes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -27,8 +31,10 @@ final class RocksCursor implements StoreCursor {
     /** Copying twice is faster than letting native code allocate the array. */
     private byte[] copyBuffer = new byte[INITIAL_BUFFER_BYTES];
 
+    private byte @Nullable [] key;
     private long remainingCachedBytes;
-    private boolean started;
+    private long skippedKeyCount;
+    private boolean isIteratorAtKey;
     private boolean exhausted;
 
     /**
@@ -50,8 +56,10 @@ final class RocksCursor implements StoreCursor {
         this.exhausted = Arrays.compareUnsigned(from, to) >= 0;
         this.lowerBound = new Slice(from);
         this.upperBound = new Slice(to);
-        this.options =
-                new ReadOptions(template).setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+        this.options = new ReadOptions(template)
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound)
+                .setMaxSkippableInternalKeys(CacheMissException.MAX_SKIPPED_KEY_COUNT);
         this.iterator = rocks.newIterator(options);
     }
 
@@ -61,22 +69,33 @@ final class RocksCursor implements StoreCursor {
             return false;
         }
         if (remainingCachedBytes < 0) {
-            stopFillingCache();
+            remainingCachedBytes = Long.MAX_VALUE;
+            reopenIterator(options.setFillCache(false));
         }
-        moveIterator();
-        if (iterator.isValid()) {
-            return true;
+        try {
+            exhausted = !moveIterator();
+        } catch (CacheMissException miss) {
+            if (options.readTier() == ReadTier.BLOCK_CACHE_TIER) {
+                throw miss;
+            }
+            // RocksDB reports a long run of deleted keys only by failing the step.
+            skippedKeyCount = CacheMissException.MAX_SKIPPED_KEY_COUNT;
+            reopenIterator(options.setMaxSkippableInternalKeys(0));
+            exhausted = !moveIterator();
         }
-        exhausted = true;
-        checkStatus();
-        return false;
+        return !exhausted;
+    }
+
+    /** Counts only the first long run. */
+    @Override
+    public long getSkippedKeyCount() {
+        return skippedKeyCount;
     }
 
     @Override
     public byte[] getKey() {
         checkPositioned();
-        int length = iterator.key(copyBuffer);
-        return recordCopy(length) ? Arrays.copyOf(copyBuffer, length) : iterator.key();
+        return requireNonNull(key);
     }
 
     @Override
@@ -114,38 +133,52 @@ final class RocksCursor implements StoreCursor {
         return complete;
     }
 
-    private void stopFillingCache() {
-        byte[] currentKey = getKey();
-        remainingCachedBytes = Long.MAX_VALUE;
+    private void reopenIterator(ReadOptions changedOptions) {
         iterator.close();
-        iterator = rocks.newIterator(options.setFillCache(false));
-        iterator.seek(currentKey);
-        exhausted = !iterator.isValid();
-        checkStatus();
+        iterator = rocks.newIterator(changedOptions);
+        isIteratorAtKey = false;
     }
 
-    private void moveIterator() {
-        if (started && reverse) {
+    /** Returns false at the end of the range. */
+    private boolean moveIterator() {
+        if (key != null && !isIteratorAtKey) {
+            iterator.seek(key);
+            if (!isIteratorValid()) {
+                return false;
+            }
+        }
+        isIteratorAtKey = false;
+        if (key != null && reverse) {
             iterator.prev();
-        } else if (started) {
+        } else if (key != null) {
             iterator.next();
         } else if (reverse) {
             iterator.seekToLast();
         } else {
             iterator.seekToFirst();
         }
-        started = true;
+        if (isIteratorValid()) {
+            int length = iterator.key(copyBuffer);
+            key = recordCopy(length) ? Arrays.copyOf(copyBuffer, length) : iterator.key();
+            isIteratorAtKey = true;
+        }
+        return isIteratorAtKey;
     }
 
-    private void checkStatus() {
+    /** Returns false at the end of the range, and throws if the last step has failed. */
+    private boolean isIteratorValid() {
+        if (iterator.isValid()) {
+            return true;
+        }
         try {
             iterator.status();
+            return false;
         } catch (RocksDBException failure) {
             throw database.translateReadFailure(failure);
         }
     }
 
     private void checkPositioned() {
-        checkState(started && !exhausted, "The cursor is not positioned on an entry");
+        checkState(isIteratorAtKey && !exhausted, "The cursor is not positioned on an entry");
     }
 }

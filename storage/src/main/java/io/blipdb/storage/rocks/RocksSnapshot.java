@@ -1,6 +1,5 @@
 package io.blipdb.storage.rocks;
 
-import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +25,7 @@ final class RocksSnapshot implements StoreSnapshot {
         this.rocks = database.retain();
         this.snapshot = rocks.getSnapshot();
         this.blockingOptions = new ReadOptions().setSnapshot(snapshot);
-        this.cacheOnlyOptions = new ReadOptions()
-                .setSnapshot(snapshot)
-                .setReadTier(ReadTier.BLOCK_CACHE_TIER)
-                .setMaxSkippableInternalKeys(CacheMissException.MAX_SKIPPED_KEY_COUNT);
+        this.cacheOnlyOptions = new ReadOptions().setSnapshot(snapshot).setReadTier(ReadTier.BLOCK_CACHE_TIER);
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,7 @@ class BufferedStoreModelTest {
     private long seqno;
     private int keyCount;
     private int flushInterval;
+    private boolean hasPurges;
 
     @ParameterizedTest(name = "{0} keys, {1} bytes of heap, a flush every {2} writes, on disk: {3}")
     @CsvSource({
@@ -73,6 +75,13 @@ class BufferedStoreModelTest {
         }
     }
 
+    /** Long runs of deleted keys become {@link KeyGaps}, which concurrent puts split. */
+    @Test
+    void scansAcrossPurgesAgreeWithTheModel() throws Exception {
+        hasPurges = true;
+        everySnapshotAgreesWithTheModel(3000, 10_000_000, 150, /* onDisk= */ false);
+    }
+
     private void runClient(Store store, Random random) {
         List<SnapshotPair> snapshots = new ArrayList<>();
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -93,9 +102,11 @@ class BufferedStoreModelTest {
     }
 
     private synchronized SnapshotPair writeBatch(Store store, Random random) {
-        List<Mutation> batch = Stream.generate(() -> createMutation(random))
-                .limit(random.nextInt(30))
-                .toList();
+        List<Mutation> batch = hasPurges && random.nextInt(4) == 0
+                ? createPurge(random)
+                : Stream.generate(() -> createMutation(random))
+                        .limit(random.nextInt(30))
+                        .toList();
         store.write(batch);
         model.write(batch);
         var pair = new SnapshotPair(store.createSnapshot(), model.createSnapshot());
@@ -169,6 +180,13 @@ class BufferedStoreModelTest {
             }
             assertThat(actual.next()).isFalse();
         }
+    }
+
+    private List<Mutation> createPurge(Random random) {
+        int firstId = random.nextInt(keyCount);
+        return IntStream.range(firstId, firstId + random.nextInt(400))
+                .<Mutation>mapToObj(id -> new Mutation.Delete(createKey(id)))
+                .toList();
     }
 
     /** A few values exceed a cache page or an arena chunk. */
