@@ -9,8 +9,6 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Accounts;
-import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
@@ -527,61 +525,7 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public void killConnection(long connectionId, boolean queryOnly) {
-        if (queryOnly && connectionId == session.getId()) {
-            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
-        }
-        SqlEngine engine = session.getEngine();
-        Session localTarget = engine.getSessions().findSession(connectionId);
-        // A driver cancels a statement from a new connection, which must also work during a blip.
-        if (!queryOnly
-                || session.getLogins().mayBeOutdated()
-                || localTarget == null
-                || !localTarget.getUserName().equals(session.getUserName())) {
-            refreshAccount();
-        }
-        if (connectionId != session.getId() && isAccountDropped()) {
-            throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
-        }
-        if (localTarget != null && localTarget.getMigration().isRouted()) {
-            // The outcome awaits the router. A restart on a worker for that wait would send a second request.
-            control.requireWorkerThread();
-        }
-        switch (awaitKill(new SessionRegistry.KillRequest(
-                connectionId,
-                queryOnly,
-                session.getUserName(),
-                getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)))) {
-            case NOT_FOUND -> throw createMissingConnectionError(connectionId);
-            case DEPARTED -> {
-                // The connection has either ended or awaits its router. After the notice, no node resumes it.
-                var _ = awaitKill(SessionRegistry.KillRequest.createNotice(connectionId));
-                throw createMissingConnectionError(connectionId);
-            }
-            case DENIED -> throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
-            case KILLED -> {}
-        }
-    }
-
-    private SessionRegistry.KillOutcome awaitKill(SessionRegistry.KillRequest request) {
-        CompletableFuture<SessionRegistry.KillOutcome> outcome =
-                session.getEngine().getPeerSessions().killSession(request);
-        try {
-            if (!outcome.isDone()) {
-                control.awaitCompletion(outcome);
-            }
-        } finally {
-            outcome.cancel(false);
-        }
-        return outcome.join();
-    }
-
-    private SqlException createMissingConnectionError(long connectionId) {
-        return session.getEngine().getTransactionManager().isViewComplete()
-                ? new SqlException(ErrorCode.NO_SUCH_THREAD, connectionId)
-                : new SqlException(
-                        ErrorCode.UNKNOWN_COM_ERROR,
-                        "No node of the view has connection %d, but a member outside the view may have it"
-                                .formatted(connectionId));
+        new ConnectionKill(session, this, control).killConnection(connectionId, queryOnly);
     }
 
     /** Precedes an effect on other sessions by a statement that has had no read barrier. */
@@ -598,7 +542,7 @@ final class ExecutionContext implements CommandContext {
     }
 
     /** Waits for a read barrier, which confirms the login and makes the session's privileges current. */
-    private void refreshAccount() {
+    void refreshAccount() {
         control.requireWorkerThread();
         control.awaitCompletion(session.getLogins().refreshCatalog());
         account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(true));

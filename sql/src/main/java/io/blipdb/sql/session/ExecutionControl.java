@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.WouldBlockException;
@@ -167,10 +169,13 @@ final class ExecutionControl {
     }
 
     void checkInterruption() {
-        ErrorCode reason = interruptionReason;
-        if (reason != null) {
-            throw new SqlException(reason);
+        if (isInterrupted()) {
+            throw createInterruptionError();
         }
+    }
+
+    SqlException createInterruptionError() {
+        return new SqlException(requireNonNull(interruptionReason));
     }
 
     /** Blocks until {@code future} completes, and throws its failure or the interruption of the statement. */

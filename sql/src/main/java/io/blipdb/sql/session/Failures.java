@@ -78,6 +78,9 @@ final class Failures {
                 && switch (error.getCode()) {
                     case DBACCESS_DENIED_ERROR,
                             TABLEACCESS_DENIED_ERROR,
+                            COLUMNACCESS_DENIED_ERROR,
+                            VIEW_INVALID,
+                            OPTION_PREVENTS_STATEMENT,
                             SPECIFIC_ACCESS_DENIED_ERROR,
                             ROLE_NOT_GRANTED -> true;
                     default -> false;

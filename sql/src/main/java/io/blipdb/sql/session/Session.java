@@ -480,7 +480,7 @@ public final class Session implements AutoCloseable {
 
     void startStatement(StatementRequest request, boolean isInterrupted) {
         if (!isClosed) {
-            if (request.findReplay() == null && request.getReplayCount() == 0) {
+            if (!request.isReplay() && request.getReplayCount() == 0) {
                 if (isConnectionKilled) {
                     client.disconnect();
                     return;
@@ -512,7 +512,7 @@ public final class Session implements AutoCloseable {
         request.releaseMemory();
         EXECUTION.lazySet(this, null);
         idleSinceNanos = System.nanoTime();
-        if (isFinal && request.findReplay() == null) {
+        if (isFinal && !request.isReplay()) {
             SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
             getDigest(request).recordExecution(request.getStartNanos(), idleSinceNanos);
         }

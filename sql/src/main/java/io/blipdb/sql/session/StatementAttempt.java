@@ -207,8 +207,7 @@ final class StatementAttempt implements ResultSink {
      * @param error null if the statement has succeeded
      * @return null if the statement was not recorded
      */
-    @Nullable
-    StatementTrace recordOutcome(@Nullable SqlException error) {
+    private @Nullable StatementTrace recordOutcome(@Nullable SqlException error) {
         if (error != null) {
             state.getDiagnostics().addError(error);
         } else if (request.getPlan().syntax() instanceof ShowStatement.ShowWarnings) {
@@ -237,8 +236,35 @@ final class StatementAttempt implements ResultSink {
         return recorder.findRecord() == null ? null : trace;
     }
 
-    /** Answers the client, and goes on to the next statement of its request. */
+    /** Ends a statement that has succeeded. A replay compares the response instead of sending it. */
     void sendResult() {
+        StatementTrace trace = recordOutcome(null);
+        TransactionReplay replay = request.findReplay();
+        if (replay == null) {
+            answerClient();
+        } else {
+            replay.compareResponse(request, trace, null);
+        }
+    }
+
+    /** Like {@link #sendResult}, for a statement that has failed with {@code cause}. */
+    void sendError(SqlException error, Throwable cause) {
+        StatementTrace trace = recordOutcome(error);
+        TransactionReplay replay = request.findReplay();
+        if (replay == null) {
+            session.getDigest(request).recordError();
+            session.runAfterLockRelease(state.getTransaction().getLockRelease(), () -> client.finishWithError(error));
+        } else {
+            replay.compareResponse(request, trace, cause);
+        }
+    }
+
+    void abandonClient() {
+        client.abandon();
+    }
+
+    /** Goes on to the next statement of the request, if there is one. */
+    private void answerClient() {
         session.getDigest(request)
                 .recordResult(
                         updateResult.affectedRowCount(),

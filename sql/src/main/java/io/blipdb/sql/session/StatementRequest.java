@@ -119,6 +119,10 @@ final class StatementRequest {
         return replay;
     }
 
+    boolean isReplay() {
+        return replay != null;
+    }
+
     /** Returns the trace of the execution that this one replays, or null. */
     @Nullable
     StatementTrace findOriginalTrace() {
@@ -158,6 +162,23 @@ final class StatementRequest {
 
     Plan getPlan() {
         return requireNonNull(plan);
+    }
+
+    /** Returns null until planning has succeeded. */
+    @Nullable
+    Plan findPlan() {
+        return plan;
+    }
+
+    boolean isRollback() {
+        return plan != null && plan.syntax() instanceof SessionStatement.Rollback;
+    }
+
+    /** Returns whether the client takes any error of the statement for the failure of its transaction. */
+    boolean onlyEndsTransaction() {
+        return plan != null
+                && (plan.syntax() instanceof SessionStatement.Commit
+                        || plan.syntax() instanceof SessionStatement.Begin);
     }
 
     @Nullable

@@ -128,7 +128,7 @@ class StatementRoundsTest {
                 0 0 0 BEGIN
                 0 1 0 SELECT * FROM bookings WHERE id = 2 FOR UPDATE
                 1 0 0 UPDATE bookings SET status = (SELECT COUNT(*) FROM events) WHERE id = 2
-                1 1 1452 INSERT INTO orders (event_id) VALUES (99)
+                0 1 1452 INSERT INTO orders (event_id) VALUES (99)
                 1 1 0 SELECT * FROM seats WHERE event_id = 4 LIMIT 1 FOR UPDATE SKIP LOCKED
                 0 1 0 ROLLBACK
                 """);

@@ -16,6 +16,7 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.lock.TableUse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,22 @@ public record Plan(
 
     public boolean usesTransaction() {
         return getKind() == ExecutableStatement.Kind.READ || getKind() == ExecutableStatement.Kind.WRITE;
+    }
+
+    /** Returns whether the statement only returns rows. As a transaction of its own, it need not record its plain reads. */
+    public boolean isQuery() {
+        return syntax instanceof Query;
+    }
+
+    /** Returns whether the commit of the statement, as a transaction of its own, can replace its read barrier. */
+    public boolean canSpeculate() {
+        return syntax instanceof WriteStatement && !executable.needsReadBarrier();
+    }
+
+    /** Returns how long the statement may run, or 0 without a limit. */
+    public long getTimeoutMillis(long maxExecutionMillis) {
+        long timeoutMillis = timeoutHintMillis > 0 ? timeoutHintMillis : maxExecutionMillis;
+        return timeoutMillis > 0 && isQuery() ? timeoutMillis : 0;
     }
 
     /** Returns whether the statement is expected to request row locks, which can replace its read barrier. */

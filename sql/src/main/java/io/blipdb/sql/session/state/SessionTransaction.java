@@ -1,7 +1,6 @@
 package io.blipdb.sql.session.state;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,14 +12,9 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.temporary.TemporaryTables;
-import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.TransactionCharacteristics;
-import io.blipdb.sql.type.Collation;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -34,17 +28,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTransaction {
     private static final int NEVER_MOVES = -1;
-    private static final int MAX_SAVEPOINT_COUNT = 100_000;
-    private static final int SAVEPOINT_OVERHEAD_BYTES = 160;
-    private static final SequencedMap<String, Savepoint> NO_SAVEPOINTS = Collections.emptySortedMap();
     private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
 
     private final TransactionManager transactionManager;
     private final Executor eventLoop;
     private final SystemVariables variables;
     private final TemporaryTables temporaryTables;
-    private final SessionMemory savepointMemory = new SessionMemory();
-    private SequencedMap<String, Savepoint> savepoints = NO_SAVEPOINTS;
+    private final NamedSavepoints savepoints = new NamedSavepoints();
 
     private @Nullable Transaction transaction;
 
@@ -278,7 +268,7 @@ public final class SessionTransaction {
      * leaves the characteristics of SET TRANSACTION only to AND CHAIN.
      */
     public void commitUnstarted(boolean isBegin) {
-        clearSavepoints();
+        savepoints.clear();
         if (nextCharacteristics != null && !isBegin) {
             endedCharacteristics = nextCharacteristics;
             nextCharacteristics = null;
@@ -326,7 +316,7 @@ public final class SessionTransaction {
         if (isExplicit && transaction == null) {
             clearState();
         } else if (transaction == null) {
-            clearSavepoints();
+            savepoints.clear();
         }
         isExplicit = false;
     }
@@ -579,66 +569,28 @@ public final class SessionTransaction {
     }
 
     public void createSavepoint(String name) {
-        if (isAutocommitted()) {
-            return;
+        if (!isAutocommitted()) {
+            savepoints.addSavepoint(
+                    name,
+                    transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
         }
-        if (savepoints.size() >= MAX_SAVEPOINT_COUNT) {
-            throw new SqlException(
-                    ErrorCode.OUT_OF_RESOURCES,
-                    "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
-        }
-        String key = createSavepointKey(name);
-        if (!savepoints.containsKey(key) && !savepointMemory.tryAddUsage(estimateSavepointBytes(key))) {
-            throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "the memory of sessions has no room for a savepoint");
-        }
-        if (savepoints.isEmpty()) {
-            savepoints = new LinkedHashMap<>();
-        }
-        savepoints.putLast(
-                key, transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
     }
 
     public void rollbackToSavepoint(String name) {
         if (isAborted) {
             return;
         }
-        removeSavepointsAfter(name);
+        Savepoint savepoint = savepoints.removeSavepointsAfter(name);
         if (transaction != null) {
-            getTransaction().rollbackTo(savepoints.sequencedValues().getLast());
+            getTransaction().rollbackTo(savepoint);
             getTransaction().releaseUndoneWrites();
         }
     }
 
     public void releaseSavepoint(String name) {
-        if (isAborted) {
-            return;
+        if (!isAborted) {
+            savepoints.releaseSavepoint(name);
         }
-        removeSavepointsAfter(name);
-        removeLastSavepoint();
-    }
-
-    private void removeSavepointsAfter(String name) {
-        String key = createSavepointKey(name);
-        if (!savepoints.containsKey(key)) {
-            throw new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "SAVEPOINT", name);
-        }
-        while (!savepoints.sequencedKeySet().getLast().equals(key)) {
-            removeLastSavepoint();
-        }
-    }
-
-    private void removeLastSavepoint() {
-        savepointMemory.addUsage(
-                -estimateSavepointBytes(savepoints.sequencedKeySet().removeLast()));
-    }
-
-    /** As in MySQL, names ignore case and accents. The suffix keeps trailing spaces significant. */
-    private static String createSavepointKey(String name) {
-        return new String(Collation.UTF8MB3_GENERAL_CI.createSortKey(name + "."), ISO_8859_1);
-    }
-
-    private static long estimateSavepointBytes(String name) {
-        return SAVEPOINT_OVERHEAD_BYTES + 2L * name.length();
     }
 
     private void clearState() {
@@ -656,13 +608,6 @@ public final class SessionTransaction {
         }
         keepsNextCharacteristics = false;
         characteristics = null;
-        clearSavepoints();
-    }
-
-    private void clearSavepoints() {
-        if (!savepoints.isEmpty()) {
-            savepointMemory.releaseAll();
-            savepoints = NO_SAVEPOINTS;
-        }
+        savepoints.clear();
     }
 }

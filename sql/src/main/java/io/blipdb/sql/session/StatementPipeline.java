@@ -1,0 +1,296 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.parser.tree.ShowStatement;
+import io.blipdb.sql.session.RestartPolicy.Recovery;
+import io.blipdb.sql.session.digest.ConflictHistory;
+import io.blipdb.sql.session.plan.ImplicitCommitException;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.state.SessionTransaction;
+import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What each {@link StatementStep} does. {@link StatementExecution} decides when, and on which thread. */
+final class StatementPipeline {
+    private final Session session;
+    private final SessionTransaction transaction;
+    private final StatementRequest request;
+    private final ExecutionControl control;
+    private final StatementAttempt attempt;
+    private final StatementCommits commits;
+    private @Nullable RestartPolicy restartPolicy;
+
+    private StatementPosition position = StatementPosition.NONE;
+
+    /** The latest failure. Unless the statement is executed again, it is the answer. */
+    private @Nullable Throwable failure;
+
+    private boolean isCatalogCurrent;
+    private boolean needsWorker;
+
+    StatementPipeline(Session session, StatementRequest request, ExecutionControl control, StatementAttempt attempt) {
+        this.session = session;
+        this.transaction = session.getState().getTransaction();
+        this.request = request;
+        this.control = control;
+        this.attempt = attempt;
+        commits = new StatementCommits(session, request, attempt);
+    }
+
+    StatementCommits getCommits() {
+        return commits;
+    }
+
+    /** Returns whether {@code step} has to run on a worker. */
+    boolean needsWorker(StatementStep step) {
+        return needsWorker && (step == StatementStep.PLAN || step == StatementStep.EXECUTE);
+    }
+
+    /** Returns what the statement has to await before {@link #finishStep}, or null. */
+    @Nullable
+    CompletableFuture<?> runStep(StatementStep step) {
+        return switch (step) {
+            case PLAN -> plan();
+            case COMMIT_PREVIOUS ->
+                failure == null ? commits.commitBeforePlan(request.getPlan()) : commits.commitBeforeError();
+            case CONFIRM_ACCOUNT -> isCatalogCurrent || !needsAccountBarrier() ? null : refreshCatalog();
+            case BEGIN -> begin();
+            case EXECUTE -> execute();
+            case VALIDATE ->
+                request.getPlan().usesTransaction()
+                        ? transaction.getTransaction().confirmStatement()
+                        : null;
+            case COMMIT -> failure == null ? commit() : null;
+            case REFRESH_CATALOG -> refreshCatalog();
+            case AWAIT_RESTART -> awaitRestart();
+            case RESTART -> restart();
+            case REPLY -> throw new IllegalStateException("The statement is complete");
+        };
+    }
+
+    /** Follows a step that has succeeded, and returns the next one. */
+    StatementStep finishStep(StatementStep step) {
+        if (step != StatementStep.COMMIT_PREVIOUS) {
+            return step.getNext();
+        }
+        if (failure == null ? request.getPlan().commitsFirst() : commits.isPending()) {
+            // The recorded transaction has committed, so a conflict of this statement must not replay it.
+            session.getRecorder().clear();
+        }
+        commits.endCommit();
+        if (commits.hasEndedTransaction()) {
+            control.clearInterruption();
+        }
+        if (failure instanceof ImplicitCommitException error && error.releasesTableLocks()) {
+            session.getTableLocks().abandonLocks();
+        }
+        return failure == null ? step.getNext() : StatementStep.REPLY;
+    }
+
+    /** Follows a step that has failed with {@code cause}, and returns the next one. */
+    StatementStep recover(StatementStep step, Throwable cause) {
+        if (step == StatementStep.VALIDATE) {
+            attempt.rollBack();
+        }
+        Recovery recovery = getRestartPolicy().chooseRecovery(step, cause, position, isCatalogCurrent);
+        failure = switch (recovery) {
+            case RESTART, DEFER_ERROR, FAIL -> cause;
+            case MOVE_TO_WORKER, REPLAN, RETRY, IGNORE -> null;
+        };
+        needsWorker = cause instanceof WouldBlockException;
+        return switch (recovery) {
+            case MOVE_TO_WORKER -> step == StatementStep.VALIDATE ? StatementStep.EXECUTE : step;
+            case RESTART -> StatementStep.AWAIT_RESTART;
+            case REPLAN -> StatementStep.REFRESH_CATALOG;
+            case RETRY -> rollBackForRetry();
+            case DEFER_ERROR -> step.getNext();
+            case IGNORE -> finishStep(step);
+            case FAIL -> StatementStep.REPLY;
+        };
+    }
+
+    /** Ends the statement, and answers the client. Returns the replay that has to run instead, or null. */
+    @Nullable
+    ConflictReplay reply() {
+        session.getState().getUserVariables().commitAssignments();
+        Throwable cause = failure;
+        boolean replaysTransaction = cause != null && getRestartPolicy().canReplay(cause);
+        // After an unknown outcome the session closes, and a routed one passes its locks on.
+        if (!replaysTransaction
+                && (cause == null || !Failures.hasReason(cause, TransactionException.Reason.OUTCOME_UNKNOWN))) {
+            transaction.releaseFailedCommit();
+        }
+        transaction.finishStatement();
+        if (!session.endStatement(request, !replaysTransaction)) {
+            return null;
+        }
+        if (cause == null) {
+            attempt.sendResult();
+            return null;
+        }
+        var failureReply = new FailureReply(session, request, attempt, commits, position);
+        if (!replaysTransaction) {
+            failureReply.sendFailure(cause);
+            return null;
+        }
+        attempt.restoreAutocommit();
+        return new ConflictReplay(session, control, failureReply, cause);
+    }
+
+    /** Plans on the local catalog to learn what the statement needs. Execution plans again if its snapshot differs. */
+    private @Nullable CompletableFuture<?> plan() {
+        if (request.isLarge()) {
+            control.requireWorkerThread();
+        }
+        Plan plan = attempt.resolveInitialPlan();
+        needsWorker = false;
+        if (transaction.isAborted() && plan.canFailTransaction(request.getParameters())) {
+            transaction.checkNotAborted();
+        }
+        return null;
+    }
+
+    /** A new snapshot proves the local accounts current. A replay has a barrier at its start. */
+    private boolean needsAccountBarrier() {
+        Plan plan = request.getPlan();
+        if (!plan.usesTransaction()) {
+            return plan.readsCatalogWithoutSnapshot();
+        }
+        return !session.getLogins().isConfirmed()
+                || (keepsSnapshot()
+                        && !request.isReplay()
+                        && !session.getPrivilegeLease().coversStatement(plan, request.getStartNanos()));
+    }
+
+    private boolean keepsSnapshot() {
+        return transaction.hasSnapshot()
+                && transaction.getCharacteristics().isolationLevel() != IsolationLevel.READ_COMMITTED;
+    }
+
+    private CompletableFuture<?> refreshCatalog() {
+        isCatalogCurrent = true;
+        return session.getLogins().refreshCatalog();
+    }
+
+    private @Nullable CompletableFuture<?> begin() {
+        Plan plan = request.getPlan();
+        if (plan.isDefinition()) {
+            session.getDelayedRequestGuard().checkRequest();
+        }
+        boolean isLong = plan.workHistory().predictsLongExecution();
+        control.setExpectedToBeShort(plan.workHistory().isWithinShortBudget());
+        needsWorker |= plan.isDefinition() || request.isLarge() || isLong;
+        CompletableFuture<?> snapshot = plan.usesTransaction() ? beginInTransaction(plan, isLong) : null;
+        setLockPolicy(plan);
+        return snapshot;
+    }
+
+    /** A short write or locking read that is first in its transaction leaves its barrier to its commit or its lock request. */
+    private @Nullable CompletableFuture<?> beginInTransaction(Plan plan, boolean isLong) {
+        boolean isFirstAttempt = position == StatementPosition.NONE;
+        position = transaction.isAutocommitted()
+                ? StatementPosition.ONLY
+                : transaction.hasSnapshot() ? StatementPosition.LATER : StatementPosition.FIRST;
+        if (plan.changesData() && keepsSnapshot()) {
+            session.getPrivilegeLease().recordWrite();
+        }
+        if (position == StatementPosition.ONLY && isFirstAttempt && !needsWorker && tryBeginSpeculation(plan)) {
+            position = StatementPosition.SPECULATIVE;
+            return null;
+        }
+        if (!isLong && plan.locksRows() && transaction.tryBeginLockingStatement()) {
+            return null;
+        }
+        if (position.takesFirstSnapshot()
+                && (plan.readsOnlyMetadata()
+                        || (transaction.getCharacteristics().readOnly() && plan.needsWriteAccess()))) {
+            return transaction.beginStatementWithoutTakeover(plan.isQuery());
+        }
+        return plan.hasLockingRead()
+                ? transaction.beginLockingRead(plan.isQuery())
+                : transaction.beginStatement(plan.isQuery());
+    }
+
+    private boolean tryBeginSpeculation(Plan plan) {
+        return plan.canSpeculate()
+                && session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT) > 0
+                && transaction.tryBeginSpeculativeStatement();
+    }
+
+    private void setLockPolicy(Plan plan) {
+        Transaction open = transaction.findTransaction();
+        if (open == null) {
+            return;
+        }
+        open.setIgnoresOpenInserts(request.isReplay());
+        if (plan.usesTransaction()) {
+            open.setStatementKind(
+                    position.ownsTransaction()
+                            ? StatementKind.AUTOCOMMIT
+                            : plan.getStatementKind(getConflictHistory().beginExecution()));
+            // The locks that were taken over include every row that SKIP LOCKED has returned.
+            open.setSkipsUnheldRows(session.getMigration().isReplaying());
+        }
+    }
+
+    private @Nullable CompletableFuture<?> execute() {
+        needsWorker = false;
+        attempt.execute();
+        request.getPlan()
+                .workHistory()
+                .recordExecution(control.hasExceededEventLoopBudget(), control.isWithinShortBudget());
+        return null;
+    }
+
+    private @Nullable CompletableFuture<?> commit() {
+        Plan plan = request.getPlan();
+        if (position == StatementPosition.FIRST && plan.readsOnlyMetadata()) {
+            // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
+            transaction.undoFirstStatement();
+        }
+        if (position.ownsTransaction() && plan.syntax() instanceof ShowStatement show && !show.isTransactional()) {
+            transaction.keepCharacteristics();
+        }
+        return request.isRollback() ? transaction.getLockRelease() : commits.commitStatement();
+    }
+
+    private @Nullable CompletableFuture<?> awaitRestart() {
+        var restart = (RestartStatementException) requireNonNull(failure);
+        failure = null;
+        session.getEngine().getCounter(StatusCounter.STATEMENT_RESTARTS).increment();
+        getConflictHistory().recordRestart();
+        return control.isInterrupted() ? null : restart.getReadyFuture();
+    }
+
+    private @Nullable CompletableFuture<?> restart() {
+        transaction.getTransaction().restartStatement();
+        needsWorker = request.isLarge();
+        return null;
+    }
+
+    private StatementStep rollBackForRetry() {
+        commits.endCommit();
+        transaction.rollbackForRetry();
+        attempt.discardEffects();
+        return StatementStep.BEGIN;
+    }
+
+    private RestartPolicy getRestartPolicy() {
+        if (restartPolicy == null) {
+            restartPolicy = new RestartPolicy(session, request, control, attempt);
+        }
+        return restartPolicy;
+    }
+
+    private ConflictHistory getConflictHistory() {
+        return session.getDigest(request).getConflictHistory();
+    }
+}
