@@ -9,7 +9,7 @@
   <artifactId>blipdb-distribution</artifactId>
   <description>Command-line entry point and release archive.</description>
   <properties>
-    <!-- The S3 client and the encryption library, which the launcher gives to `blipdb backup` alone. -->
+    <!-- The S3 client and the encryption library, which the launcher gives only to backup commands and to nodes, for their archive. -->
     <blipdb.backupGroupIds>software.amazon,org.reactivestreams,com.google.crypto.tink,com.google.protobuf,com.google.code.gson</blipdb.backupGroupIds>
   </properties>
   <dependencies>

@@ -57,3 +57,16 @@ One run each from the release archive, on a store of 1,049 MB of random values. 
 | `restore` | 12.0 s | 28.6 s | 1,033 MiB | |
 
 The command is bound by CPU here, and was not profiled. The share of a link's or disk's rate that it reaches, and its effect on the on-sale's latency, were not measured.
+
+## The log archive
+
+The archive appends to files and syncs ten times a second. Objects cannot be appended to, and requests are billed.
+
+| Option | Verdict |
+|---|---|
+| Upload a local archive directory | The members release their logs once an archive has the entries, so a lost machine would leave a gap. |
+| One object for each sync | The time marks alone are 600,000 objects a week, and a restore to a time reads them all. |
+| Replace one object as its file grows | A request that timed out can arrive after its successor, and would cut off entries that count as archived. |
+| A new key for each size of a file, and delete the previous one | Chosen. A late request leaves garbage that readers ignore. Files end at 128 KiB, which bounds the repeated bytes, and gives about 1,500 files of marks a week. |
+
+A rollback of the cluster moves a directory aside. In S3 it starts the next numbered history instead. The rate at which a backlog drains was not measured on a real link.

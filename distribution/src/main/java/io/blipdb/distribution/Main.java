@@ -1,8 +1,8 @@
 package io.blipdb.distribution;
 
 import com.google.common.base.Throwables;
-import io.blipdb.server.backup.BackupLocation;
-import io.blipdb.server.backup.BackupLocation.S3Prefix;
+import io.blipdb.server.config.BackupLocation;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.command.BackupCommand;
 import io.blipdb.server.command.CertificateCommand;
 import io.blipdb.server.command.ClusterCommand;

@@ -95,7 +95,7 @@ class ArchitectureTest {
                 // The lock and the witness are void after a reboot, and the archive syncs the records that it appends.
                 // A restore syncs the files of a download after it has verified them.
                 .and()
-                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|RecordWriter|BackupFiles)")
+                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|FileRecordWriter|BackupFiles)")
                 .should()
                 .callCodeUnitWhere(target(HasName.AndFullName.Predicates.fullNameMatching(FILE_WRITE_PATTERN)))
                 .because("DurableFiles writes atomically and syncs")

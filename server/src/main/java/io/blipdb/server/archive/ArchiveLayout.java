@@ -1,5 +1,7 @@
 package io.blipdb.server.archive;
 
+import static com.google.common.io.Files.getFileExtension;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.log.LogEntry;
@@ -28,62 +30,42 @@ final class ArchiveLayout {
 
     private ArchiveLayout() {}
 
-    static Path resolveClusterDirectory(Path archive, long clusterId) {
-        return archive.resolve("%016x".formatted(clusterId));
+    static String formatClusterId(long clusterId) {
+        return "%016x".formatted(clusterId);
     }
 
-    static void checkClusterDirectory(Path archive, long clusterId) {
-        Path directory = resolveClusterDirectory(archive, clusterId);
+    static void checkCluster(Archive archive, long clusterId) throws IOException {
         checkArgument(
-                Files.isDirectory(directory),
+                archive.hasCluster(clusterId),
                 "%s holds no archive of the backup's cluster: %s is missing",
                 archive,
-                directory);
+                formatClusterId(clusterId));
     }
 
-    static void checkArchiveDirectory(Path archive) throws IOException {
-        if (!Files.isDirectory(archive)) {
-            throw new IOException("archive_dir " + archive + " is not a directory");
-        }
-    }
-
-    /** Does not create {@code archive} itself, which may be a volume that is not mounted. */
-    static RecordWriter createFile(Path archive, long clusterId, long number, int memberId, String suffix)
+    static RecordWriter createFile(Archive archive, long clusterId, long number, int memberId, String suffix)
             throws IOException {
-        checkArchiveDirectory(archive);
-        Path directory = resolveClusterDirectory(archive, clusterId);
-        DurableFiles.createPrivateDirectory(directory);
-        // Another member may have created it, and failed before its sync.
-        Directories.syncPath(archive);
-        return new RecordWriter(directory.resolve("%019d-%d%s".formatted(number, memberId, suffix)));
+        return archive.createFile(clusterId, "%019d-%d%s".formatted(number, memberId, suffix));
     }
 
     /** Returns the files of all {@code archives} whose names end in {@code suffix}, ordered by their number. */
-    static List<Path> listFiles(List<Path> archives, long clusterId, String suffix) {
+    static List<ArchiveFile> listFiles(List<Archive> archives, long clusterId, String suffix) throws IOException {
         Pattern pattern = Pattern.compile("\\d{" + NUMBER_LENGTH + "}(-\\d+)?" + Pattern.quote(suffix));
-        return archives.stream()
-                .map(archive -> resolveClusterDirectory(archive, clusterId))
-                .filter(Files::isDirectory)
-                .flatMap(directory -> Directories.listEntries(directory).stream())
-                .filter(file -> pattern.matcher(file.getFileName().toString()).matches())
-                .sorted(Comparator.comparingLong(ArchiveLayout::parseNumber))
-                .toList();
+        List<ArchiveFile> files = new ArrayList<>();
+        for (Archive archive : archives) {
+            files.addAll(archive.listFiles(clusterId, getFileExtension(suffix)));
+        }
+        files.removeIf(file -> !pattern.matcher(file.getName()).matches());
+        files.sort(Comparator.comparingLong(ArchiveLayout::parseNumber));
+        return files;
     }
 
-    /** Returns the archives within {@code archive} whose histories a rollback of the cluster has ended. */
-    static List<Path> listAbandonedArchives(Path archive) {
-        return Directories.listEntries(archive).stream()
-                .filter(entry -> entry.getFileName().toString().startsWith(ABANDONED_PREFIX))
-                .toList();
-    }
-
-    static long parseNumber(Path file) {
-        return Long.parseLong(file.getFileName().toString(), 0, NUMBER_LENGTH, 10);
+    static long parseNumber(ArchiveFile file) {
+        return Long.parseLong(file.getName(), 0, NUMBER_LENGTH, 10);
     }
 
     /** Returns the part of the name that the files of one member and kind share. */
-    static String getMemberSuffix(Path file) {
-        return file.getFileName().toString().substring(NUMBER_LENGTH);
+    static String getMemberSuffix(ArchiveFile file) {
+        return file.getName().substring(NUMBER_LENGTH);
     }
 
     static byte[] encodeEntry(LogEntry entry) {

@@ -1,5 +1,10 @@
 package io.blipdb.server.archive;
 
+import io.blipdb.server.backup.ParallelTasks;
+import java.util.stream.Collectors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Collection;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,42 +21,49 @@ public final class ArchivePruner {
     private ArchivePruner() {}
 
     /** Keeps what follows {@code resumeSeqno}, the backup's position in the log. Returns the deleted bytes. */
-    public static long pruneArchive(Path archive, long clusterId, long resumeSeqno) throws IOException {
-        ArchiveLayout.checkClusterDirectory(archive, clusterId);
-        long deletedBytes = 0;
-        for (String suffix : List.of(ArchiveLayout.ENTRIES_SUFFIX, ArchiveLayout.TIMES_SUFFIX)) {
-            Map<String, Path> previousFilesByMember = new HashMap<>();
-            for (Path file : ArchiveLayout.listFiles(List.of(archive), clusterId, suffix)) {
-                Path previousFile = previousFilesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
-                if (previousFile != null
-                        && makesPredecessorObsolete(file, resumeSeqno)
-                        && !hasLaterTimeMarks(previousFile, resumeSeqno)) {
-                    deletedBytes += Files.size(previousFile);
-                    Files.delete(previousFile);
+    public static long pruneArchive(Archive archive, long clusterId, long resumeSeqno) throws IOException {
+        ArchiveLayout.checkCluster(archive, clusterId);
+        List<ArchiveFile> obsoleteFiles = new ArrayList<>();
+        for (List<ArchiveFile> files : listFilesByMember(archive, clusterId, ArchiveLayout.ENTRIES_SUFFIX)) {
+            int index = files.size() - 1;
+            while (index > 0 && !startsBeforeResumption(files.get(index), resumeSeqno)) {
+                index--;
+            }
+            obsoleteFiles.addAll(files.subList(0, index));
+        }
+        for (List<ArchiveFile> files : listFilesByMember(archive, clusterId, ArchiveLayout.TIMES_SUFFIX)) {
+            // Their names come from the clock, so after a jump a successor proves nothing about a file's own marks.
+            boolean precedesResumption = false;
+            for (int index = 0; index < files.size(); index++) {
+                List<TimeMark> marks = TimeMark.readAll(files.get(index));
+                if (precedesResumption && !marks.isEmpty() && marks.getFirst().seqno() < resumeSeqno) {
+                    obsoleteFiles.add(files.get(index - 1));
                 }
+                precedesResumption = marks.stream().allMatch(mark -> mark.seqno() < resumeSeqno);
             }
         }
-        for (Path file : ArchiveLayout.listFiles(List.of(archive), clusterId, ArchiveLayout.GAP_SUFFIX)) {
-            if (ArchiveLayout.parseNumber(file) <= resumeSeqno) {
-                Files.delete(file);
-            }
+        ArchiveLayout.listFiles(List.of(archive), clusterId, ArchiveLayout.GAP_SUFFIX).stream()
+                .filter(file -> ArchiveLayout.parseNumber(file) <= resumeSeqno)
+                .forEach(obsoleteFiles::add);
+        LongAdder deletedBytes = new LongAdder();
+        ParallelTasks.processAll(obsoleteFiles, file -> deletedBytes.add(file.delete()));
+        return deletedBytes.sum();
+    }
+
+    private static Collection<List<ArchiveFile>> listFilesByMember(Archive archive, long clusterId, String suffix)
+            throws IOException {
+        return ArchiveLayout.listFiles(List.of(archive), clusterId, suffix).stream()
+                .collect(Collectors.groupingBy(ArchiveLayout::getMemberSuffix))
+                .values();
+    }
+
+    private static boolean startsBeforeResumption(ArchiveFile file, long resumeSeqno) throws IOException {
+        if (ArchiveLayout.parseNumber(file) > resumeSeqno + 1) {
+            return false;
         }
-        return deletedBytes;
-    }
-
-    /** The names of time files come from the clock, so after a jump a successor proves nothing about them. */
-    private static boolean hasLaterTimeMarks(Path file, long resumeSeqno) throws IOException {
-        return file.toString().endsWith(ArchiveLayout.TIMES_SUFFIX)
-                && TimeMark.readAll(file).stream().anyMatch(mark -> mark.seqno() >= resumeSeqno);
-    }
-
-    private static boolean makesPredecessorObsolete(Path file, long resumeSeqno) throws IOException {
-        try (var reader = new RecordReader(file)) {
+        try (var reader = file.openReader()) {
             ByteBuffer record = reader.readRecord();
-            return record != null
-                    && (file.toString().endsWith(ArchiveLayout.ENTRIES_SUFFIX)
-                            ? ArchiveLayout.decodeEntry(record).seqno() <= resumeSeqno + 1
-                            : TimeMark.decode(record).seqno() < resumeSeqno);
+            return record != null && ArchiveLayout.decodeEntry(record).seqno() <= resumeSeqno + 1;
         }
     }
 }

@@ -1,5 +1,10 @@
 package io.blipdb.server.archive;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.log.LogEntry;
@@ -16,11 +21,13 @@ public final class ArchiveReader {
     /** A point in the log that includes every commit acknowledged before {@code completeUntil}. */
     public record TimedSeqno(long seqno, Instant completeUntil) {}
 
-    private final List<Path> archives;
+    private final List<Archive> archives;
     private final long clusterId;
 
-    public ArchiveReader(List<Path> archives, long clusterId) {
-        archives.forEach(archive -> ArchiveLayout.checkClusterDirectory(archive, clusterId));
+    public ArchiveReader(List<Archive> archives, long clusterId) throws IOException {
+        for (Archive archive : archives) {
+            ArchiveLayout.checkCluster(archive, clusterId);
+        }
         this.archives = archives;
         this.clusterId = clusterId;
     }
@@ -33,25 +40,25 @@ public final class ArchiveReader {
 
     /** Passes the entries from {@code firstSeqno} through {@code lastSeqno} in order, or throws at a missing one. */
     public void readEntries(long firstSeqno, long lastSeqno, Consumer<LogEntry> consumer) throws IOException {
-        List<Path> unreadFiles =
-                new ArrayList<>(ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.ENTRIES_SUFFIX));
+        NavigableMap<Long, Deque<ArchiveFile>> unreadFiles = new TreeMap<>();
+        for (ArchiveFile file : ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.ENTRIES_SUFFIX)) {
+            unreadFiles.computeIfAbsent(ArchiveLayout.parseNumber(file), _ -> new ArrayDeque<>()).add(file);
+        }
         long nextSeqno = firstSeqno;
         String damage = "";
         while (nextSeqno <= lastSeqno) {
             // The file that starts last is tried first, so older ones are read only after a gap or damage.
-            int index = unreadFiles.size() - 1;
-            while (index >= 0 && ArchiveLayout.parseNumber(unreadFiles.get(index)) > nextSeqno) {
-                index--;
-            }
+            Map.Entry<Long, Deque<ArchiveFile>> candidates = unreadFiles.floorEntry(nextSeqno);
             checkArgument(
-                    index >= 0,
+                    candidates != null,
                     "the archive %s seqno %s%s, so it cannot restore seqno %s",
                     unreadFiles.isEmpty() ? "ends after" : "has a gap after",
                     nextSeqno - 1,
                     damage,
                     lastSeqno);
-            Path file = unreadFiles.remove(index);
-            try (var reader = new RecordReader(file)) {
+            ArchiveFile file = candidates.getValue().removeLast();
+            unreadFiles.computeIfPresent(candidates.getKey(), (_, files) -> files.isEmpty() ? null : files);
+            try (var reader = file.openReader()) {
                 long seqno = ArchiveLayout.parseNumber(file);
                 for (; nextSeqno <= lastSeqno; seqno++) {
                     ByteBuffer record = reader.readRecord();

@@ -13,11 +13,14 @@ abstract class ArchiveTask implements Runnable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+    private final Duration syncInterval;
     private final int maxFileBytes;
+    private long lastSyncNanos = System.nanoTime();
     private volatile boolean isStopping;
     private @Nullable RecordWriter writer;
 
-    ArchiveTask(int maxFileBytes) {
+    ArchiveTask(Duration syncInterval, int maxFileBytes) {
+        this.syncInterval = syncInterval;
         this.maxFileBytes = maxFileBytes;
     }
 
@@ -29,6 +32,15 @@ abstract class ArchiveTask implements Runnable {
     /** Ends the task after one more pass. */
     final void requestStop() {
         isStopping = true;
+    }
+
+    final boolean isSyncDue() {
+        return isStopping || System.nanoTime() - lastSyncNanos >= syncInterval.toNanos();
+    }
+
+    final void syncFile(RecordWriter openWriter) throws IOException {
+        lastSyncNanos = System.nanoTime();
+        openWriter.syncFile();
     }
 
     final RecordWriter getWriter() throws IOException {

@@ -1,5 +1,6 @@
 package io.blipdb.server.archive;
 
+import io.blipdb.server.backup.BackupPosition;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -21,11 +22,20 @@ import org.jspecify.annotations.Nullable;
  * Decides whether an archive continues a backup. A cluster that is rolled back reuses its id, seqnos and epochs, so a
  * backup has the digest of the log entry at its resume point.
  */
-public record BackupHistory(Path backup, ResumePoint point) {
+public record BackupHistory(BackupPosition position) {
     private static final String DIGEST_FILE_NAME = "log-entry.sha256";
 
-    /** Adds the digest of {@code entry}, the log's entry at {@code point}, to the backup. */
-    public void writeDigest(LogEntry entry) {
+    public static BackupHistory readHistory(Path backup, ResumePoint point) throws IOException {
+        Path digestFile = backup.resolve(DIGEST_FILE_NAME);
+        return new BackupHistory(new BackupPosition(
+                point.decodeMembership().clusterId(),
+                point.position().seqno(),
+                point.position().epoch(),
+                Files.notExists(digestFile) ? null : Files.readString(digestFile, ISO_8859_1)));
+    }
+
+    /** Adds the digest of {@code entry}, the log's entry at its resume point, to {@code backup}. */
+    public static void writeDigest(Path backup, LogEntry entry) {
         Directories.executeUnchecked(() -> {
             DurableFiles.writeFile(backup.resolve(DIGEST_FILE_NAME), computeDigest(entry));
             return backup;
@@ -33,10 +43,10 @@ public record BackupHistory(Path backup, ResumePoint point) {
     }
 
     /** Throws if the backup belongs to another history than {@code archive}. */
-    public void checkArchive(Path archive) throws IOException {
-        ArchiveLayout.checkClusterDirectory(archive, point.decodeMembership().clusterId());
+    public void checkArchive(Archive archive) throws IOException {
+        ArchiveLayout.checkCluster(archive, position.clusterId());
         LogEntry entry = findEntry(archive);
-        for (Path abandonedArchive : ArchiveLayout.listAbandonedArchives(archive)) {
+        for (Archive abandonedArchive : archive.listAbandonedArchives(position.clusterId())) {
             LogEntry abandonedEntry = findEntry(abandonedArchive);
             checkArgument(
                     abandonedEntry == null
@@ -50,29 +60,26 @@ public record BackupHistory(Path backup, ResumePoint point) {
                 entry == null || matchesBackup(entry),
                 "%s holds another history than the backup: seqno %s differs in its epoch, or from the backup's %s",
                 archive,
-                point.position().seqno(),
+                position.seqno(),
                 DIGEST_FILE_NAME);
     }
 
-    /** A backup has no digest if an earlier release made it, or a node whose log began after its resume point. */
-    private boolean matchesBackup(LogEntry entry) throws IOException {
-        Path digestFile = backup.resolve(DIGEST_FILE_NAME);
-        return entry.epoch() == point.position().epoch()
-                && (Files.notExists(digestFile)
-                        || Files.readString(digestFile, ISO_8859_1).equals(computeDigest(entry)));
+    private boolean matchesBackup(LogEntry entry) {
+        return entry.epoch() == position.epoch()
+                && (position.entryDigest() == null || position.entryDigest().equals(computeDigest(entry)));
     }
 
-    private @Nullable LogEntry findEntry(Path archive) throws IOException {
-        long seqno = point.position().seqno();
-        Map<String, Path> filesByMember = new TreeMap<>();
-        for (Path file : ArchiveLayout.listFiles(
-                List.of(archive), point.decodeMembership().clusterId(), ArchiveLayout.ENTRIES_SUFFIX)) {
+    private @Nullable LogEntry findEntry(Archive archive) throws IOException {
+        long seqno = position.seqno();
+        Map<String, ArchiveFile> filesByMember = new TreeMap<>();
+        for (ArchiveFile file : ArchiveLayout.listFiles(
+                List.of(archive), position.clusterId(), ArchiveLayout.ENTRIES_SUFFIX)) {
             if (ArchiveLayout.parseNumber(file) <= seqno) {
                 filesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
             }
         }
-        for (Path file : filesByMember.values()) {
-            try (var reader = new RecordReader(file)) {
+        for (ArchiveFile file : filesByMember.values()) {
+            try (var reader = file.openReader()) {
                 for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
                     LogEntry entry = ArchiveLayout.decodeEntry(record);
                     if (entry.seqno() == seqno) {

@@ -16,13 +16,12 @@ import org.slf4j.LoggerFactory;
 /** Copies committed entries from the log. Its backlog stays there, so it delays no commit while that has room. */
 final class EntryArchiver extends ArchiveTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryArchiver.class);
-    private static final int MAX_FILE_BYTES = 256 << 20;
-    private static final int READ_BYTES = 4 << 20;
 
-    private final Path archive;
+    private final Archive archive;
     private final GroupRuntime runtime;
     private final ProtocolGroup group;
     private final BacklogGuard guard;
+    private boolean hasBacklog;
     private long clusterId;
     private long nextSeqno;
     private long awaitedSeqno;
@@ -30,8 +29,8 @@ final class EntryArchiver extends ArchiveTask {
     private volatile long archivedSeqno;
     private volatile long lastMissingSeqno;
 
-    EntryArchiver(Path archive, GroupRuntime runtime, BacklogGuard guard) {
-        super(MAX_FILE_BYTES);
+    EntryArchiver(Archive archive, GroupRuntime runtime, BacklogGuard guard) {
+        super(archive.getLimits().syncInterval(), archive.getLimits().maxFileBytes());
         this.archive = archive;
         this.runtime = runtime;
         this.guard = guard;
@@ -48,16 +47,22 @@ final class EntryArchiver extends ArchiveTask {
 
     @Override
     boolean appendRecords() throws IOException {
+        hasBacklog = (hasBacklog || isSyncDue()) && appendEntries();
+        return hasBacklog;
+    }
+
+    private boolean appendEntries() throws IOException {
         if (nextSeqno == 0) {
             if (!group.getStatus().primary()) {
                 return false;
             }
             // A volume that is not mounted must not pass for an empty archive, which would hide a gap.
-            ArchiveLayout.checkArchiveDirectory(archive);
+            archive.checkAvailable();
             clusterId = group.getStatus().clusterId();
             findResumePosition();
         }
-        List<LogEntry> entries = group.readCommitted(nextSeqno, READ_BYTES).join();
+        int batchBytes = archive.getLimits().batchBytes();
+        List<LogEntry> entries = group.readCommitted(nextSeqno, batchBytes).join();
         if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) {
             entries = guard.readMissingEntries(nextSeqno, entries);
             if (entries.isEmpty() && awaitedSeqno != nextSeqno) {
@@ -90,13 +95,13 @@ final class EntryArchiver extends ArchiveTask {
             writer.appendRecord(ArchiveLayout.encodeEntry(entry));
             sizeBytes += entry.payload().length;
         }
-        writer.syncFile();
+        syncFile(writer);
         archivedSeqno = entries.getLast().seqno();
         nextSeqno = entries.getLast().seqno() + 1;
         runtime.retainBacklog(nextSeqno);
         guard.recordArchivedSeqno(archivedSeqno);
         // A read also ends at the end of a log segment, so a short one does not prove that there is no backlog.
-        return sizeBytes >= READ_BYTES / 2 || group.getStatus().committedSeqno() - archivedSeqno > entries.size();
+        return sizeBytes >= batchBytes / 2 || group.getStatus().committedSeqno() - archivedSeqno > entries.size();
     }
 
     @Override
@@ -119,10 +124,10 @@ final class EntryArchiver extends ArchiveTask {
 
     /** Starts the archive anew if its last entry is not in the cluster's history. */
     private long findLastArchivedSeqno() throws IOException {
-        List<Path> files = listFiles(ArchiveLayout.ENTRIES_SUFFIX);
+        List<ArchiveFile> files = listFiles(ArchiveLayout.ENTRIES_SUFFIX);
         LogEntry lastEntry = null;
         for (int index = files.size() - 1; index >= 0 && lastEntry == null; index--) {
-            try (var reader = new RecordReader(files.get(index))) {
+            try (var reader = files.get(index).openReader()) {
                 for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
                     lastEntry = ArchiveLayout.decodeEntry(record);
                 }
@@ -150,10 +155,7 @@ final class EntryArchiver extends ArchiveTask {
 
     /** Moves the files of all members, since a restore would fill in from any of them. */
     private void moveAbandonedHistory(long lastSeqno) throws IOException {
-        Path directory = ArchiveLayout.resolveClusterDirectory(archive, clusterId);
-        Path abandonedArchive = Files.createTempDirectory(archive, ArchiveLayout.ABANDONED_PREFIX);
-        DurableFiles.movePath(directory, abandonedArchive.resolve(directory.getFileName()));
-
+        Archive abandonedArchive = archive.abandonHistory(clusterId);
         lastMissingSeqno = group.getStatus().appliedSeqno();
         LOGGER.error(
                 "The archived seqno {} is not in the cluster's history, so the cluster was rolled back. The earlier"
@@ -165,13 +167,14 @@ final class EntryArchiver extends ArchiveTask {
     private void recordGap() throws IOException {
         long seqno = lastMissingSeqno;
         if (seqno > recordedGapSeqno) {
-            ArchiveLayout.createFile(archive, clusterId, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)
-                    .close();
+            try (RecordWriter marker = ArchiveLayout.createFile(archive, clusterId, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)) {
+                marker.syncFile();
+            }
             recordedGapSeqno = seqno;
         }
     }
 
-    private List<Path> listFiles(String suffix) {
+    private List<ArchiveFile> listFiles(String suffix) throws IOException {
         return ArchiveLayout.listFiles(List.of(archive), clusterId, "-" + group.getLocalMemberId() + suffix);
     }
 }

@@ -16,7 +16,7 @@ public final class LogArchiver implements Closeable {
     private final TimeArchiver times;
     private final List<Thread> threads;
 
-    public LogArchiver(Path archive, GroupRuntime runtime, TransactionManager transactions, BacklogGuard guard) {
+    public LogArchiver(Archive archive, GroupRuntime runtime, TransactionManager transactions, BacklogGuard guard) {
         entries = new EntryArchiver(archive, runtime, guard);
         times = new TimeArchiver(archive, runtime.getGroup(), transactions);
         threads = List.of(

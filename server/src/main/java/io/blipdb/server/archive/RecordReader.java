@@ -1,5 +1,6 @@
 package io.blipdb.server.archive;
 
+import java.io.InputStream;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -10,15 +11,15 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the valid prefix of a file of {@link RecordWriter}. */
-final class RecordReader implements Closeable {
+public final class RecordReader implements Closeable {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private final DataInputStream input;
     private long remainingBytes;
 
-    RecordReader(Path path) throws IOException {
-        remainingBytes = Files.size(path);
-        input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16));
+    RecordReader(InputStream content, long sizeBytes) {
+        remainingBytes = sizeBytes;
+        input = new DataInputStream(new BufferedInputStream(content, 1 << 16));
     }
 
     /** Returns null at the end of the file or at an invalid record, and must not be called again afterwards. */

@@ -1,5 +1,7 @@
 package io.blipdb.server.archive;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.blipdb.group.Group;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
@@ -10,13 +12,14 @@ import java.nio.file.Path;
 final class TimeArchiver extends ArchiveTask {
     private static final int MAX_FILE_BYTES = 1 << 20;
 
-    private final Path archive;
+    private final Archive archive;
     private final Group group;
     private final TransactionManager transactions;
+    private final List<TimeMark> unwrittenMarks = new ArrayList<>();
     private long fileMillis;
 
-    TimeArchiver(Path archive, Group group, TransactionManager transactions) {
-        super(MAX_FILE_BYTES);
+    TimeArchiver(Archive archive, Group group, TransactionManager transactions) {
+        super(archive.getLimits().syncInterval(), Math.min(MAX_FILE_BYTES, archive.getLimits().maxFileBytes()));
         this.archive = archive;
         this.group = group;
         this.transactions = transactions;
@@ -30,11 +33,17 @@ final class TimeArchiver extends ArchiveTask {
         } catch (TransactionException notPrimary) {
             return false;
         }
-        var mark = new TimeMark(startMillis, transactions.getStatus().appliedSeqno(), System.currentTimeMillis() + 1);
-        RecordWriter writer = getWriter();
-        writer.appendRecord(mark.encode());
-        writer.syncFile();
-        fileMillis = 0;
+        unwrittenMarks.add(new TimeMark(startMillis, transactions.getStatus().appliedSeqno(), System.currentTimeMillis() + 1));
+        if (isSyncDue()) {
+            List<TimeMark> marks = List.copyOf(unwrittenMarks);
+            unwrittenMarks.clear();
+            RecordWriter writer = getWriter();
+            for (TimeMark mark : marks) {
+                writer.appendRecord(mark.encode());
+            }
+            syncFile(writer);
+            fileMillis = 0;
+        }
         return false;
     }
 

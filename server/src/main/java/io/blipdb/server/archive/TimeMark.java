@@ -15,9 +15,9 @@ record TimeMark(long startMillis, long seqno, long endMillis) {
         return new TimeMark(record.getLong(), record.getLong(), record.getLong());
     }
 
-    static List<TimeMark> readAll(Path file) throws IOException {
+    static List<TimeMark> readAll(ArchiveFile file) throws IOException {
         List<TimeMark> marks = new ArrayList<>();
-        try (var reader = new RecordReader(file)) {
+        try (var reader = file.openReader()) {
             for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
                 marks.add(decode(record));
             }

@@ -31,7 +31,7 @@ final class TimeResolver {
         this.millis = time.toEpochMilli();
     }
 
-    TimedSeqno findSeqno(List<Path> files) throws IOException {
+    TimedSeqno findSeqno(List<ArchiveFile> files) throws IOException {
         List<TimeMark> marks = readNearestMarks(files);
         checkClocksAgree(marks);
         TimeMark after = marks.stream()
@@ -56,8 +56,8 @@ final class TimeResolver {
     }
 
     /** Returns, in log order, the nearest mark on each side of the target and those within the allowed error of it. */
-    private List<TimeMark> readNearestMarks(List<Path> files) throws IOException {
-        for (Path file : files) {
+    private List<TimeMark> readNearestMarks(List<ArchiveFile> files) throws IOException {
+        for (ArchiveFile file : files) {
             for (TimeMark mark : TimeMark.readAll(file)) {
                 if (mark.endMillis() <= millis) {
                     nearestEarlierMillis = Math.max(nearestEarlierMillis, mark.endMillis());
@@ -67,7 +67,7 @@ final class TimeResolver {
             }
         }
         List<TimeMark> marks = new ArrayList<>();
-        for (Path file : files) {
+        for (ArchiveFile file : files) {
             TimeMark.readAll(file).stream().filter(this::isNearTarget).forEach(marks::add);
         }
         marks.sort(LOG_ORDER);

@@ -75,7 +75,7 @@ public final class BackupCatalog {
         for (String name : names.descendingKeySet()) {
             try {
                 checkArgument(
-                        readManifest(name).clusterId() == clusterId,
+                        readManifest(name).position().clusterId() == clusterId,
                         "%s holds the backups of another cluster; use another prefix. A restored or recovered cluster is a new one",
                         getStore());
                 return;
@@ -83,6 +83,21 @@ public final class BackupCatalog {
                 // A damaged or pruned manifest must not prevent the backup that replaces it.
             }
         }
+    }
+
+    /** Returns the earliest position among the backups of the newest one's cluster, complete or not. */
+    public BackupPosition findOldestPosition() throws IOException {
+        BackupPosition oldest = null;
+        for (String name : listNames().descendingKeySet()) {
+            BackupPosition position = readManifest(name).position();
+            if (oldest == null || (position.clusterId() == oldest.clusterId() && position.seqno() < oldest.seqno())) {
+                oldest = position;
+            }
+        }
+        if (oldest == null) {
+            throw new IllegalArgumentException(getStore() + " holds no backups");
+        }
+        return oldest;
     }
 
     boolean hasManifest(String name) throws IOException {

@@ -44,25 +44,25 @@ public final class BackupUploader {
 
     /** With {@code isFull}, the backup shares no chunk with an earlier one. */
     public static Result uploadBackup(
-            BackupCatalog catalog, BackupFiles files, long clusterId, long seqno, Instant startTime, boolean isFull)
+            BackupCatalog catalog, BackupFiles files, BackupPosition position, long seqno, Instant startTime, boolean isFull)
             throws IOException {
-        return new BackupUploader(catalog, files).uploadFiles(clusterId, seqno, startTime, isFull);
+        return new BackupUploader(catalog, files).uploadFiles(position, seqno, startTime, isFull);
     }
 
-    private Result uploadFiles(long clusterId, long seqno, Instant startTime, boolean isFull) throws IOException {
+    private Result uploadFiles(BackupPosition position, long seqno, Instant startTime, boolean isFull) throws IOException {
         Map<String, List<Chunk>> hashedFiles = hashFiles();
         NavigableMap<String, Boolean> names = catalog.listNames();
-        catalog.checkClusterId(names, clusterId);
+        catalog.checkClusterId(names, position.clusterId());
         String name = BackupCatalog.generateName(names);
         if (!isFull) {
             findReusableChunks(names);
         }
-        var manifest = new Manifest(clusterId, seqno, startTime, assignKeys(name, hashedFiles));
+        var manifest = new Manifest(position, seqno, startTime, assignKeys(name, hashedFiles));
         catalog.writeManifest(name, manifest);
         for (String parentName : parentNames) {
             if (!catalog.hasManifest(parentName)) {
                 catalog.deleteBackup(name);
-                return uploadBackup(catalog, files, clusterId, seqno, startTime, isFull);
+                return uploadBackup(catalog, files, position, seqno, startTime, isFull);
             }
         }
         ParallelTasks.processAll(newChunks, this::uploadChunk);

@@ -30,6 +30,8 @@ import org.bouncycastle.crypto.generators.SCrypt;
  * The plain object {@value #HEADER_KEY} has the format version, scrypt's salt, and a value that tests a passphrase.
  */
 public final class EncryptedObjects {
+    public static final String ARCHIVE_PREFIX = "archive/";
+
     static final String HEADER_KEY = "blipdb-repository";
 
     private static final int NONCE_BYTES = 12;
@@ -74,10 +76,11 @@ public final class EncryptedObjects {
         return new EncryptedObjects(store, header.get(), passphrase);
     }
 
-    /** Sets the passphrase of {@code store} if it has never held a backup. */
+    /** Sets the passphrase of {@code store} if it has never held a backup or an archive. */
     public static EncryptedObjects openOrInitialize(ObjectStore store, String passphrase) throws IOException {
         if (store.readObject(HEADER_KEY).isEmpty()
-                && BackupCatalog.listNames(store).isEmpty()) {
+                && BackupCatalog.listNames(store).isEmpty()
+ && store.listObjects(ARCHIVE_PREFIX).isEmpty()) {
             byte[] salt = Random.randBytes(SALT_BYTES);
             String header = "format 1 salt %s check %s\n"
                     .formatted(HexFormat.of().formatHex(salt), computeCheckValue(deriveKey(passphrase, salt)));
@@ -86,17 +89,21 @@ public final class EncryptedObjects {
         return openExisting(store, passphrase);
     }
 
-    ObjectStore getStore() {
+    public ObjectStore getStore() {
         return store;
     }
 
-    void checkHeaderUnchanged() throws IOException {
-        if (!Arrays.equals(header, store.readObject(HEADER_KEY).orElse(null))) {
-            throw new IOException("%s/%s was deleted or replaced during the backup".formatted(store, HEADER_KEY));
+    public boolean isHeaderUnchanged() throws IOException {
+        return Arrays.equals(header, store.readObject(HEADER_KEY).orElse(null));
+    }
+
+    public void checkHeaderUnchanged() throws IOException {
+        if (!isHeaderUnchanged()) {
+            throw new IOException("%s/%s was deleted or replaced during an upload; take a new backup".formatted(store, HEADER_KEY));
         }
     }
 
-    void writeObject(String key, byte[] content) throws IOException {
+    public void writeObject(String key, byte[] content) throws IOException {
         try {
             store.writeObject(key, cipher.encrypt(content, key.getBytes(UTF_8)));
         } catch (GeneralSecurityException failure) {
@@ -105,7 +112,7 @@ public final class EncryptedObjects {
     }
 
     /** Throws {@link DamagedObjectException} if the object is missing, or is not what was written. */
-    byte[] readObject(String key) throws IOException {
+    public byte[] readObject(String key) throws IOException {
         byte[] ciphertext =
                 store.readObject(key).orElseThrow(() -> new DamagedObjectException(store, key, "is missing"));
         try {

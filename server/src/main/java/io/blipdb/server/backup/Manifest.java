@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Describes one backup. {@code files} maps the name of each file to its consecutive chunks. */
-public record Manifest(long clusterId, long seqno, Instant startTime, Map<String, List<Chunk>> files) {
+public record Manifest(BackupPosition position, long seqno, Instant startTime, Map<String, List<Chunk>> files) {
     /** A part of a file, in the object {@code key}. Backups share chunks, and no key is ever written with two contents. */
     public record Chunk(String key, long offset, int sizeBytes, String sha256) {
         boolean hasSizeOf(ObjectStore.Metadata metadata) {

@@ -9,18 +9,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Runs a bounded number of tasks at a time, which also bounds the chunks in memory. */
-final class ParallelTasks {
+public final class ParallelTasks {
     private static final int THREAD_COUNT = 4;
 
     @FunctionalInterface
-    interface Task<T> {
+    public interface Task<T> {
         void processItem(T item) throws IOException;
     }
 
     private ParallelTasks() {}
 
     /** The first failure cancels the other tasks. None runs after this returns. */
-    static <T> void processAll(Collection<T> items, Task<T> task) throws IOException {
+    public static <T> void processAll(Collection<T> items, Task<T> task) throws IOException {
         // Only on a virtual thread does an interrupt, from a cancellation or a timeout, end a blocked socket write.
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofVirtual().factory())) {

@@ -3,7 +3,7 @@ package io.blipdb.server.backup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.ByteStreams;
-import io.blipdb.server.backup.BackupLocation.S3Prefix;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.storage.Directories.FileOperation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

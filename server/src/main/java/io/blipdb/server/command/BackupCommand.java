@@ -1,5 +1,7 @@
 package io.blipdb.server.command;
 
+import io.blipdb.server.archive.Archives;
+import io.blipdb.server.archive.Archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.format.ResumePoint;
@@ -8,9 +10,9 @@ import io.blipdb.server.archive.ArchivePruner;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
 import io.blipdb.server.archive.BackupHistory;
-import io.blipdb.server.backup.BackupLocation;
-import io.blipdb.server.backup.BackupLocation.Directory;
-import io.blipdb.server.backup.BackupLocation.S3Prefix;
+import io.blipdb.server.config.BackupLocation;
+import io.blipdb.server.config.BackupLocation.Directory;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.backup.LastBackupTime;
 import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.NodeConfig;
@@ -75,9 +77,15 @@ public final class BackupCommand {
                     BackupLocation location)
             throws IOException {
         NodeConfig config = configOption.readConfig();
+        if (options != null) {
+            options.openArchives(passphrase);
+        }
         switch (location) {
             case Directory(Path directory) -> {
-                checkNoS3Options(passphrase, name);
+                if (options == null || options.locations.stream().noneMatch(S3Prefix.class::isInstance)) {
+                    passphrase.checkAbsent();
+                }
+                checkNoName(name);
                 restoreDirectory(config, directory, options);
             }
             case S3Prefix prefix -> {
@@ -133,17 +141,21 @@ public final class BackupCommand {
             description = "Delete the part of a node's archive_dir that precedes a backup. The node may be running.")
     void pruneArchive(
             @Mixin ConfigOption configOption,
-            @Parameters(paramLabel = "DIR", description = "The oldest backup that the archive must extend.")
-                    Path directory)
+            @Mixin PassphraseOption passphrase,
+            @Parameters(paramLabel = "LOCATION", description = "The oldest backup that the archive must extend, or s3://BUCKET/PREFIX for all of its backups.")
+                    BackupLocation location)
             throws IOException {
         NodeConfig config = configOption.readConfig();
-        Path archive = config.archiveDirectory()
-                .orElseThrow(() -> new IllegalArgumentException(config.file() + " sets no archive_dir"));
-        ResumePoint point = OfflineRecovery.readResumePoint(directory);
-        new BackupHistory(directory, point).checkArchive(archive);
-        long seqno = point.position().seqno();
-        long deletedBytes =
-                ArchivePruner.pruneArchive(archive, point.decodeMembership().clusterId(), seqno);
+        Archive archive = Archives.openArchive(
+                config.archiveLocation().orElseThrow(() -> new IllegalArgumentException(config.file() + " sets no archive_dir")),
+                config.archivePassphraseFile().orElse(passphrase.file));
+        BackupHistory history = switch (location) {
+            case Directory(Path directory) -> OfflineRecovery.readBackupHistory(directory);
+            case S3Prefix prefix -> new BackupHistory(passphrase.openCatalog(prefix).findOldestPosition());
+        };
+        history.checkArchive(archive);
+        long seqno = history.position().seqno();
+        long deletedBytes = ArchivePruner.pruneArchive(archive, history.position().clusterId(), seqno);
         System.out.printf(
                 "Deleted %d bytes from %s, and kept everything after seqno %d.%n", deletedBytes, archive, seqno);
     }
@@ -159,6 +171,10 @@ public final class BackupCommand {
 
     private static void checkNoS3Options(PassphraseOption passphrase, @Nullable String name) {
         passphrase.checkAbsent();
+        checkNoName(name);
+    }
+
+    private static void checkNoName(@Nullable String name) {
         checkArgument(name == null, "--name needs an s3:// location; a directory is one backup");
     }
 
@@ -209,12 +225,20 @@ public final class BackupCommand {
         @Option(
                 names = "--archive",
                 required = true,
-                paramLabel = "DIR",
+                paramLabel = "LOCATION",
                 description = "The archive_dir of a node. Repeat it to fill gaps from another node's archive.")
-        List<Path> archives = new ArrayList<>();
+        List<BackupLocation> locations = new ArrayList<>();
 
         @ArgGroup(multiplicity = "1")
         Target target = new Target();
+
+        final List<Archive> archives = new ArrayList<>();
+
+        void openArchives(PassphraseOption passphrase) throws IOException {
+            for (BackupLocation location : locations) {
+                archives.add(Archives.openArchive(location, passphrase.file));
+            }
+        }
     }
 
     static final class Target {

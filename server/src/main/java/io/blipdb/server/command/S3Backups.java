@@ -1,5 +1,6 @@
 package io.blipdb.server.command;
 
+import io.blipdb.server.backup.BackupPosition;
 import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.backup.BackupCatalog;
 import io.blipdb.server.backup.BackupDownloader;
@@ -23,14 +24,12 @@ record S3Backups(BackupCatalog catalog) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         try (var transfer = new TransferDirectory(dataDirectory)) {
             long seqno = node.createBackup(transfer.getBackupPath());
-            long clusterId = OfflineRecovery.readResumePoint(transfer.getBackupPath())
-                    .decodeMembership()
-                    .clusterId();
+            BackupPosition position = OfflineRecovery.readBackupHistory(transfer.getBackupPath()).position();
             try (BackupFiles files = BackupFiles.openFiles(transfer.getBackupPath())) {
                 // From here on, the kernel frees the files' space however this process ends.
                 transfer.deleteBackups();
                 BackupUploader.Result result =
-                        BackupUploader.uploadBackup(catalog, files, clusterId, seqno, startTime, isFull);
+                        BackupUploader.uploadBackup(catalog, files, position, seqno, startTime, isFull);
                 System.out.printf(
                         "Wrote the backup %s at seqno %d. Uploaded %d of its %d bytes.%n",
                         result.name(), seqno, result.uploadedBytes(), result.sizeBytes());

@@ -1,5 +1,6 @@
 package io.blipdb.server.config;
 
+import java.util.function.Function;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
@@ -44,9 +45,21 @@ final class TomlTable {
 
     /** Returns the path under {@code key}, relative to the directory of {@code configFile}. */
     Optional<Path> findPath(String key, Path configFile) {
+        return findValue(key, LocalPaths::parsePath).map(configFile::resolveSibling);
+    }
+
+    /** Like {@link #findPath}, but also accepts a prefix in S3. */
+    Optional<BackupLocation> findLocation(String key, Path configFile) {
+        return findValue(key, BackupLocation::parseLocation)
+                .map(location -> location instanceof BackupLocation.Directory(Path path)
+                        ? new BackupLocation.Directory(configFile.resolveSibling(path))
+                        : location);
+    }
+
+    private <T> Optional<T> findValue(String key, Function<String, T> parser) {
         Optional<String> text = table.has(key) ? Optional.of(getString(key)) : Optional.empty();
         try {
-            return text.map(LocalPaths::parsePath).map(configFile::resolveSibling);
+            return text.map(parser);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(key + ": " + e.getMessage(), e);
         }

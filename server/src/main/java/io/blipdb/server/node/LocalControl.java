@@ -70,7 +70,7 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
         ResumePoint point = OfflineRecovery.readResumePoint(directory);
         group.readCommitted(point.position().seqno(), 1).join().stream()
                 .filter(entry -> entry.seqno() == point.position().seqno())
-                .forEach(new BackupHistory(directory, point)::writeDigest);
+                .forEach(entry -> BackupHistory.writeDigest(directory, entry));
         LOGGER.info("Wrote a backup at seqno {} to {}", seqno, directory);
         return seqno;
     }

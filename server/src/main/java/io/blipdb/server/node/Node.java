@@ -1,5 +1,7 @@
 package io.blipdb.server.node;
 
+import io.blipdb.server.archive.Archives;
+import io.blipdb.server.archive.Archive;
 import com.google.common.io.Closer;
 import io.blipdb.binlog.NodeBinaryLogProvider;
 import io.blipdb.binlog.follower.Follower;
@@ -73,6 +75,7 @@ public final class Node {
         Function<ChannelService, MySqlServerOptions> serverOptions = loadServerOptions(config, resources);
         Timeline timeline = new Timeline();
         StartMode startMode = config.getFoundingPermit().isValidAt(Instant.now()) ? StartMode.FOUND : StartMode.JOIN;
+        Optional<Archive> configuredArchive = Archives.openConfiguredArchive(config);
         runtime = layers.openGroup(startMode, event -> {
             timeline.recordGroupEvent(event);
             if (event.kind() == GroupEvent.Kind.VIEW || event.kind() == GroupEvent.Kind.EARLIER_VIEW) {
@@ -80,12 +83,12 @@ public final class Node {
             }
         });
         firstView.thenRunAsync(this::revokeFoundingPermit, Thread::startVirtualThread);
-        boolean isArchiving = config.archiveDirectory().isPresent();
+        boolean isArchiving = configuredArchive.isPresent();
         BacklogGuard.restorePins(runtime, config.dataDirectory(), isArchiving);
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
         backlogGuard = closer.register(BacklogGuard.start(runtime, replica, config.dataDirectory(), isArchiving));
-        archiver = config.archiveDirectory()
+        archiver = configuredArchive
                 .map(archive -> closer.register(
                         new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
 

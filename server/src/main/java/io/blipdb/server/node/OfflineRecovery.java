@@ -1,5 +1,6 @@
 package io.blipdb.server.node;
 
+import io.blipdb.server.archive.Archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.DeliveryPosition;
@@ -85,12 +86,16 @@ public final class OfflineRecovery {
     }
 
     /** Opens the part of {@code archives} that belongs to the cluster of a backup. */
-    public static ArchiveReader openArchive(Path backupDirectory, List<Path> archives) throws IOException {
-        ResumePoint point = readResumePoint(backupDirectory);
-        for (Path archive : archives) {
-            new BackupHistory(backupDirectory, point).checkArchive(archive);
+    public static ArchiveReader openArchive(Path backupDirectory, List<Archive> archives) throws IOException {
+        BackupHistory history = readBackupHistory(backupDirectory);
+        for (Archive archive : archives) {
+            history.checkArchive(archive);
         }
-        return new ArchiveReader(archives, point.decodeMembership().clusterId());
+        return new ArchiveReader(archives, history.position().clusterId());
+    }
+
+    public static BackupHistory readBackupHistory(Path backupDirectory) throws IOException {
+        return BackupHistory.readHistory(backupDirectory, readResumePoint(backupDirectory));
     }
 
     /** Returns the cluster of a backup, and the position after which it needs the log. */

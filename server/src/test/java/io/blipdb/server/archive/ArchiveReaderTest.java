@@ -1,5 +1,6 @@
 package io.blipdb.server.archive;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,14 @@ class ArchiveReaderTest {
     private static final long CLUSTER_ID = 7;
 
     @TempDir
-    Path archive;
+    Path directory;
+
+    private Archive archive;
+
+    @BeforeEach
+    void openArchive() {
+        archive = new DirectoryArchive(directory);
+    }
 
     @Test
     void gapIsAnErrorUntilAnotherMemberFillsIt() throws IOException {
@@ -36,8 +44,7 @@ class ArchiveReaderTest {
     @Test
     void everyChangedByteAndEveryTruncationIsAnError() throws IOException {
         writeEntries(0, 1, 3);
-        Path file = ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.ENTRIES_SUFFIX)
-                .getFirst();
+        Path file = Path.of(ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.ENTRIES_SUFFIX).getFirst().toString());
         byte[] original = Files.readAllBytes(file);
         for (int offset = 0; offset < original.length; offset++) {
             byte[] damaged = original.clone();
@@ -145,8 +152,8 @@ class ArchiveReaderTest {
 
     @Test
     void writeToADeletedFileIsNotReportedAsDurable() throws IOException {
-        Path file = archive.resolve("file");
-        try (var writer = new RecordWriter(file)) {
+        Path file = directory.resolve("file");
+        try (var writer = FileRecordWriter.createFile(file)) {
             Files.delete(file);
             assertThatThrownBy(writer::syncFile).hasMessageContaining("deleted while it was written");
         }

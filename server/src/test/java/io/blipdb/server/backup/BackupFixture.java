@@ -50,7 +50,7 @@ final class BackupFixture {
             }
             try (BackupFiles files = BackupFiles.openFiles(directory)) {
                 BackupUploader.Result result =
-                        BackupUploader.uploadBackup(catalog, files, clusterId, seqno, START_TIME, false);
+                        BackupUploader.uploadBackup(catalog, files, new BackupPosition(clusterId, seqno, 1, null), seqno, START_TIME, false);
                 CONTENTS_BY_NAME.put(result.name(), List.of(contents));
                 return result;
             }

@@ -8,10 +8,10 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** One client's view of objects in memory. Each listed key takes a request of its own, as with pages of one key. */
-record MemoryObjectStore(ConcurrentSkipListMap<String, byte[]> objects, RequestListener listener)
+public record MemoryObjectStore(ConcurrentSkipListMap<String, byte[]> objects, RequestListener listener)
         implements ObjectStore {
     /** Runs before each request, and may fail it. */
-    interface RequestListener {
+    public interface RequestListener {
         void handleRequest() throws IOException;
     }
 

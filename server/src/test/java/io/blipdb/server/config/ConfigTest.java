@@ -96,7 +96,8 @@ class ConfigTest {
             `#cores = 8`  | eviction_timeout = "1s" | eviction_timeout must be at least 3s
             `#cores = 8`  | eviction_timeout = 10   | eviction_timeout must be a quoted integer
             `#cores = 8`  | require_tls = "yes"     | require_tls must be true or false
-            `#cores = 8`  | archive_dir = "s3://a"  | archive_dir: expected a path in the local file system
+            `#cores = 8`  | archive_dir = "gs://a"  | archive_dir: expected a path in the local file system
+            `#cores = 8`  | archive_dir = "s3://a"  | archive_dir: expected s3://BUCKET/PREFIX
             `#cores = 8`  | runtime_dir = "-"       | runtime_dir: expected a path in the local file system
             `#cores = 8`  | tls_key = "file:/a.key" | tls_key: expected a path in the local file system
             weight = 2    | wieght = 2              | unknown key 'wieght'

@@ -271,7 +271,7 @@ class PointInTimeRecoveryTest {
         }
     }
 
-    private static void waitUntilArchived(LocalNode node) throws Exception {
+    static void waitUntilArchived(LocalNode node) throws Exception {
         long seqno = readStatus(node, "wsrep_last_committed");
         Operator.waitUntil("seqno " + seqno + " is archived", () -> readStatus(node, "blipdb_archived_seqno") >= seqno);
     }

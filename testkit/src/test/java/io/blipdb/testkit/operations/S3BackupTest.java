@@ -1,5 +1,9 @@
 package io.blipdb.testkit.operations;
 
+import static io.blipdb.testkit.operations.PointInTimeRecoveryTest.waitUntilArchived;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.HashMap;
+import java.time.Duration;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.server.backup.BackupLocation.S3Prefix;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.backup.ObjectStore;
 import io.blipdb.server.backup.S3ObjectStore;
 import io.blipdb.server.config.SecretFiles;
@@ -120,6 +124,56 @@ class S3BackupTest {
             assertThat(runBackup(1, server.getPort(), "create", formatConfigOption(copy), url))
                     .contains("another cluster");
             runBackup(0, server.getPort(), "create", formatConfigOption(cluster.getNode("node2")), url);
+        }
+    }
+
+    @Test
+    void archiveInS3RestoresToATimeAfterAnOutageACrashAndPruning() throws Exception {
+        String url = "s3://backups/archived";
+        String rowsQuery = "SELECT id FROM shop.bookings ORDER BY id";
+        var isDown = new AtomicBoolean();
+        List<String> expectedRows;
+        Instant time;
+        try (var proxy = new FaultyHttpProxy(server.getPort(), _ -> isDown.get() ? Fault.THROTTLE : Fault.NONE);
+                LocalCluster original = Operator.createCluster(directory.resolve("archived"), 3)) {
+            LocalNode archiver = original.getNode("node1");
+            String configOption = formatConfigOption(archiver);
+            Path configFile = archiver.getConfig().file();
+            Files.writeString(configFile, "archive_dir = '" + url + "'\n" + Files.readString(configFile));
+            Map<String, String> environment = new HashMap<>(S3Server.getEnvironment(proxy.getPort()));
+            environment.put("BLIPDB_BACKUP_PASSPHRASE", PASSPHRASE);
+            archiver.setEnvironment(environment);
+            original.start();
+            try (var writer = new BookingWriter(original.getNodes())) {
+                for (int restartCount = 0; restartCount < 2; restartCount++) {
+                    waitUntilArchived(archiver);
+                    isDown.set(true);
+                    writer.waitForCommits();
+                    archiver.kill();
+                    archiver.start();
+                    archiver.awaitReady(Duration.ofMinutes(1));
+                    isDown.set(false);
+                    waitUntilArchived(archiver);
+                    if (restartCount == 0) {
+                        runBackup(0, server.getPort(), "create", configOption, url);
+                    }
+                }
+            }
+            expectedRows = executeSql(archiver, rowsQuery);
+            Thread.sleep(1000);
+            time = Instant.now();
+            executeSql(original.getNode("node2"), "DELETE FROM shop.bookings");
+            assertThat(executeSql(archiver, rowsQuery)).isEmpty();
+            waitUntilArchived(archiver);
+            assertThat(runBackup(0, server.getPort(), "prune-archive", configOption, url)).containsPattern("Deleted [1-9]");
+            archiver.stop();
+        }
+
+        try (LocalCluster restored = Operator.createCluster(directory.resolve("recovered"), 1)) {
+            LocalNode copy = restored.getNode("node1");
+            runBackup(0, server.getPort(), "restore", formatConfigOption(copy), url, "--archive", url, "--until-time=" + time);
+            restored.start();
+            assertThat(executeSql(copy, rowsQuery)).isEqualTo(expectedRows);
         }
     }
 

@@ -1,8 +1,7 @@
-package io.blipdb.server.backup;
+package io.blipdb.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.blipdb.server.config.LocalPaths;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
