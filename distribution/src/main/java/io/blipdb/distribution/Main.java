@@ -1,8 +1,6 @@
 package io.blipdb.distribution;
 
 import com.google.common.base.Throwables;
-import io.blipdb.server.config.BackupLocation;
-import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.command.BackupCommand;
 import io.blipdb.server.command.CertificateCommand;
 import io.blipdb.server.command.ClusterCommand;
@@ -12,6 +10,8 @@ import io.blipdb.server.command.MigrateCommand;
 import io.blipdb.server.command.NodeCommand;
 import io.blipdb.server.command.RouterCommand;
 import io.blipdb.server.command.VerifyCommand;
+import io.blipdb.server.config.BackupLocation;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.config.LocalPaths;
 import io.blipdb.server.node.HeapSizer;
 import java.io.UncheckedIOException;

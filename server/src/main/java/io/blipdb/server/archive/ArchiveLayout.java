@@ -1,16 +1,12 @@
 package io.blipdb.server.archive;
 
-import static com.google.common.io.Files.getFileExtension;
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.io.Files.getFileExtension;
 
 import io.blipdb.group.log.LogEntry;
-import io.blipdb.storage.Directories;
-import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;

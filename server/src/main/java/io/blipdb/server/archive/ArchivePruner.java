@@ -1,17 +1,13 @@
 package io.blipdb.server.archive;
 
 import io.blipdb.server.backup.ParallelTasks;
-import java.util.stream.Collectors;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Collection;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 
 /**
  * Deletes the files that a restore of one backup, or of any later one, does not read. Only a file's successor proves

@@ -1,19 +1,17 @@
 package io.blipdb.server.archive;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Reads the log of one cluster from the archives of one or more of its nodes, which fill each other's gaps. */
@@ -42,7 +40,9 @@ public final class ArchiveReader {
     public void readEntries(long firstSeqno, long lastSeqno, Consumer<LogEntry> consumer) throws IOException {
         NavigableMap<Long, Deque<ArchiveFile>> unreadFiles = new TreeMap<>();
         for (ArchiveFile file : ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.ENTRIES_SUFFIX)) {
-            unreadFiles.computeIfAbsent(ArchiveLayout.parseNumber(file), _ -> new ArrayDeque<>()).add(file);
+            unreadFiles
+                    .computeIfAbsent(ArchiveLayout.parseNumber(file), _ -> new ArrayDeque<>())
+                    .add(file);
         }
         long nextSeqno = firstSeqno;
         String damage = "";

@@ -1,14 +1,14 @@
 package io.blipdb.server.archive;
 
-import io.blipdb.server.config.NodeConfig;
-import java.util.Optional;
 import io.blipdb.server.backup.Passphrases;
 import io.blipdb.server.backup.S3ObjectStore;
 import io.blipdb.server.config.BackupLocation;
 import io.blipdb.server.config.BackupLocation.Directory;
 import io.blipdb.server.config.BackupLocation.S3Prefix;
+import io.blipdb.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +25,9 @@ public final class Archives {
     public static Optional<Archive> openConfiguredArchive(NodeConfig config) throws IOException {
         return config.archiveLocation().isEmpty()
                 ? Optional.empty()
-                : Optional.of(openArchive(config.archiveLocation().get(), config.archivePassphraseFile().orElse(null)));
+                : Optional.of(openArchive(
+                        config.archiveLocation().get(),
+                        config.archivePassphraseFile().orElse(null)));
     }
 
     /** Throws if S3 lacks its credentials or passphrase, but sends no request. */
@@ -36,9 +38,12 @@ public final class Archives {
                 Matcher abandoned = ABANDONED_ARCHIVE.matcher(prefix);
                 yield new ObjectArchive(
                         new S3ObjectStore(
-                                new S3Prefix(bucket, abandoned.matches() ? abandoned.group(1) : prefix), System.getenv()),
+                                new S3Prefix(bucket, abandoned.matches() ? abandoned.group(1) : prefix),
+                                System.getenv()),
                         Passphrases.readPassphrase(passphraseFile),
-                        abandoned.matches() ? OptionalInt.of(Integer.parseInt(abandoned.group(2))) : OptionalInt.empty());
+                        abandoned.matches()
+                                ? OptionalInt.of(Integer.parseInt(abandoned.group(2)))
+                                : OptionalInt.empty());
             }
         };
     }

@@ -1,12 +1,12 @@
 package io.blipdb.server.archive;
 
-import io.blipdb.server.backup.BackupPosition;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hashing;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.server.backup.BackupPosition;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
@@ -72,8 +72,8 @@ public record BackupHistory(BackupPosition position) {
     private @Nullable LogEntry findEntry(Archive archive) throws IOException {
         long seqno = position.seqno();
         Map<String, ArchiveFile> filesByMember = new TreeMap<>();
-        for (ArchiveFile file : ArchiveLayout.listFiles(
-                List.of(archive), position.clusterId(), ArchiveLayout.ENTRIES_SUFFIX)) {
+        for (ArchiveFile file :
+                ArchiveLayout.listFiles(List.of(archive), position.clusterId(), ArchiveLayout.ENTRIES_SUFFIX)) {
             if (ArchiveLayout.parseNumber(file) <= seqno) {
                 filesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
             }

@@ -3,11 +3,8 @@ package io.blipdb.server.archive;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.runtime.GroupRuntime;
-import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
@@ -167,7 +164,8 @@ final class EntryArchiver extends ArchiveTask {
     private void recordGap() throws IOException {
         long seqno = lastMissingSeqno;
         if (seqno > recordedGapSeqno) {
-            try (RecordWriter marker = ArchiveLayout.createFile(archive, clusterId, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)) {
+            try (RecordWriter marker = ArchiveLayout.createFile(
+                    archive, clusterId, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)) {
                 marker.syncFile();
             }
             recordedGapSeqno = seqno;

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.replication.TransactionManager;
 import java.io.Closeable;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 

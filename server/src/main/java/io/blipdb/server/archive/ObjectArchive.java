@@ -1,5 +1,7 @@
 package io.blipdb.server.archive;
 
+import static com.google.common.io.Files.getFileExtension;
+
 import io.blipdb.server.backup.EncryptedObjects;
 import io.blipdb.server.backup.ObjectStore;
 import java.io.IOException;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import static com.google.common.io.Files.getFileExtension;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,8 @@ public final class ObjectArchive implements Archive {
     @Override
     public boolean hasCluster(long clusterId) throws IOException {
         String prefix = findHistoryPrefix(clusterId);
-        return !store.listObjects(prefix + getFileExtension(ArchiveLayout.TIMES_SUFFIX)).isEmpty()
+        return !store.listObjects(prefix + getFileExtension(ArchiveLayout.TIMES_SUFFIX))
+                        .isEmpty()
                 || !store.listObjects(prefix).isEmpty();
     }
 
@@ -57,7 +59,8 @@ public final class ObjectArchive implements Archive {
     public List<ArchiveFile> listFiles(long clusterId, String extension) throws IOException {
         EncryptedObjects encrypted = openObjects(false);
         Map<String, ArchiveFile> filesByKey = new HashMap<>();
-        for (String versionKey : store.listObjects(findHistoryPrefix(clusterId) + extension + "/").keySet()) {
+        for (String versionKey : store.listObjects(findHistoryPrefix(clusterId) + extension + "/")
+                .keySet()) {
             ObjectFile file = ObjectFile.ofVersion(encrypted, versionKey);
             filesByKey.put(file.key(), file);
         }

@@ -1,13 +1,11 @@
 package io.blipdb.server.archive;
 
-import java.io.InputStream;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the valid prefix of a file of {@link RecordWriter}. */

@@ -1,12 +1,11 @@
 package io.blipdb.server.archive;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.blipdb.group.Group;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Writes a {@link TimeMark} for each poll, since log entries carry no time. */
 final class TimeArchiver extends ArchiveTask {
@@ -19,7 +18,9 @@ final class TimeArchiver extends ArchiveTask {
     private long fileMillis;
 
     TimeArchiver(Archive archive, Group group, TransactionManager transactions) {
-        super(archive.getLimits().syncInterval(), Math.min(MAX_FILE_BYTES, archive.getLimits().maxFileBytes()));
+        super(
+                archive.getLimits().syncInterval(),
+                Math.min(MAX_FILE_BYTES, archive.getLimits().maxFileBytes()));
         this.archive = archive;
         this.group = group;
         this.transactions = transactions;
@@ -33,7 +34,8 @@ final class TimeArchiver extends ArchiveTask {
         } catch (TransactionException notPrimary) {
             return false;
         }
-        unwrittenMarks.add(new TimeMark(startMillis, transactions.getStatus().appliedSeqno(), System.currentTimeMillis() + 1));
+        unwrittenMarks.add(
+                new TimeMark(startMillis, transactions.getStatus().appliedSeqno(), System.currentTimeMillis() + 1));
         if (isSyncDue()) {
             List<TimeMark> marks = List.copyOf(unwrittenMarks);
             unwrittenMarks.clear();

@@ -7,4 +7,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entryDigest null if an earlier release made the backup, or a node whose log began after that entry
  */
-public record BackupPosition(long clusterId, long seqno, long epoch, @Nullable String entryDigest) {}
+public record BackupPosition(
+        long clusterId, long seqno, long epoch, @Nullable String entryDigest) {}

@@ -65,7 +65,9 @@ public final class BackupPruner {
         try {
             Manifest manifest = catalog.readManifest(name);
             return laterManifests.stream()
-                    .filter(later -> later.position().clusterId() == manifest.position().clusterId() && later.seqno() >= manifest.seqno())
+                    .filter(later ->
+                            later.position().clusterId() == manifest.position().clusterId()
+                                    && later.seqno() >= manifest.seqno())
                     .count();
         } catch (DamagedObjectException _) {
             // A backup without a readable manifest cannot be restored, so any later one supersedes it.

@@ -44,12 +44,18 @@ public final class BackupUploader {
 
     /** With {@code isFull}, the backup shares no chunk with an earlier one. */
     public static Result uploadBackup(
-            BackupCatalog catalog, BackupFiles files, BackupPosition position, long seqno, Instant startTime, boolean isFull)
+            BackupCatalog catalog,
+            BackupFiles files,
+            BackupPosition position,
+            long seqno,
+            Instant startTime,
+            boolean isFull)
             throws IOException {
         return new BackupUploader(catalog, files).uploadFiles(position, seqno, startTime, isFull);
     }
 
-    private Result uploadFiles(BackupPosition position, long seqno, Instant startTime, boolean isFull) throws IOException {
+    private Result uploadFiles(BackupPosition position, long seqno, Instant startTime, boolean isFull)
+            throws IOException {
         Map<String, List<Chunk>> hashedFiles = hashFiles();
         NavigableMap<String, Boolean> names = catalog.listNames();
         catalog.checkClusterId(names, position.clusterId());

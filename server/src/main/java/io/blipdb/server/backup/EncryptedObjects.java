@@ -80,7 +80,7 @@ public final class EncryptedObjects {
     public static EncryptedObjects openOrInitialize(ObjectStore store, String passphrase) throws IOException {
         if (store.readObject(HEADER_KEY).isEmpty()
                 && BackupCatalog.listNames(store).isEmpty()
- && store.listObjects(ARCHIVE_PREFIX).isEmpty()) {
+                && store.listObjects(ARCHIVE_PREFIX).isEmpty()) {
             byte[] salt = Random.randBytes(SALT_BYTES);
             String header = "format 1 salt %s check %s\n"
                     .formatted(HexFormat.of().formatHex(salt), computeCheckValue(deriveKey(passphrase, salt)));
@@ -99,7 +99,8 @@ public final class EncryptedObjects {
 
     public void checkHeaderUnchanged() throws IOException {
         if (!isHeaderUnchanged()) {
-            throw new IOException("%s/%s was deleted or replaced during an upload; take a new backup".formatted(store, HEADER_KEY));
+            throw new IOException(
+                    "%s/%s was deleted or replaced during an upload; take a new backup".formatted(store, HEADER_KEY));
         }
     }
 

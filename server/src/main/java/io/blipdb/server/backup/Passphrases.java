@@ -1,6 +1,7 @@
 package io.blipdb.server.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.blipdb.server.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,20 +1,19 @@
 package io.blipdb.server.command;
 
-import io.blipdb.server.archive.Archives;
-import io.blipdb.server.archive.Archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.blipdb.group.format.ResumePoint;
 import io.blipdb.server.admin.ControlClient;
+import io.blipdb.server.archive.Archive;
 import io.blipdb.server.archive.ArchivePruner;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
+import io.blipdb.server.archive.Archives;
 import io.blipdb.server.archive.BackupHistory;
+import io.blipdb.server.backup.LastBackupTime;
+import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.BackupLocation;
 import io.blipdb.server.config.BackupLocation.Directory;
 import io.blipdb.server.config.BackupLocation.S3Prefix;
-import io.blipdb.server.backup.LastBackupTime;
-import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import io.blipdb.server.node.OfflineRecovery.Restoration;
@@ -142,20 +141,26 @@ public final class BackupCommand {
     void pruneArchive(
             @Mixin ConfigOption configOption,
             @Mixin PassphraseOption passphrase,
-            @Parameters(paramLabel = "LOCATION", description = "The oldest backup that the archive must extend, or s3://BUCKET/PREFIX for all of its backups.")
+            @Parameters(
+                            paramLabel = "LOCATION",
+                            description =
+                                    "The oldest backup that the archive must extend, or s3://BUCKET/PREFIX for all of its backups.")
                     BackupLocation location)
             throws IOException {
         NodeConfig config = configOption.readConfig();
         Archive archive = Archives.openArchive(
-                config.archiveLocation().orElseThrow(() -> new IllegalArgumentException(config.file() + " sets no archive_dir")),
+                config.archiveLocation()
+                        .orElseThrow(() -> new IllegalArgumentException(config.file() + " sets no archive_dir")),
                 config.archivePassphraseFile().orElse(passphrase.file));
         BackupHistory history = switch (location) {
             case Directory(Path directory) -> OfflineRecovery.readBackupHistory(directory);
-            case S3Prefix prefix -> new BackupHistory(passphrase.openCatalog(prefix).findOldestPosition());
+            case S3Prefix prefix ->
+                new BackupHistory(passphrase.openCatalog(prefix).findOldestPosition());
         };
         history.checkArchive(archive);
         long seqno = history.position().seqno();
-        long deletedBytes = ArchivePruner.pruneArchive(archive, history.position().clusterId(), seqno);
+        long deletedBytes =
+                ArchivePruner.pruneArchive(archive, history.position().clusterId(), seqno);
         System.out.printf(
                 "Deleted %d bytes from %s, and kept everything after seqno %d.%n", deletedBytes, archive, seqno);
     }

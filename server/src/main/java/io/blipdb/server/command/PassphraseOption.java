@@ -1,13 +1,12 @@
 package io.blipdb.server.command;
 
-import io.blipdb.server.backup.Passphrases;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.server.backup.BackupCatalog;
-import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.backup.EncryptedObjects;
+import io.blipdb.server.backup.Passphrases;
 import io.blipdb.server.backup.S3ObjectStore;
-import io.blipdb.server.config.SecretFiles;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +22,13 @@ final class PassphraseOption {
     Path file;
 
     BackupCatalog openCatalog(S3Prefix location) throws IOException {
-        return new BackupCatalog(
-                EncryptedObjects.openExisting(new S3ObjectStore(location, System.getenv()), Passphrases.readPassphrase(file)));
+        return new BackupCatalog(EncryptedObjects.openExisting(
+                new S3ObjectStore(location, System.getenv()), Passphrases.readPassphrase(file)));
     }
 
     BackupCatalog openOrInitializeCatalog(S3Prefix location) throws IOException {
-        return new BackupCatalog(
-                EncryptedObjects.openOrInitialize(new S3ObjectStore(location, System.getenv()), Passphrases.readPassphrase(file)));
+        return new BackupCatalog(EncryptedObjects.openOrInitialize(
+                new S3ObjectStore(location, System.getenv()), Passphrases.readPassphrase(file)));
     }
 
     void checkAbsent() {

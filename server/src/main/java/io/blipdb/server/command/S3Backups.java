@@ -1,10 +1,10 @@
 package io.blipdb.server.command;
 
-import io.blipdb.server.backup.BackupPosition;
 import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.backup.BackupCatalog;
 import io.blipdb.server.backup.BackupDownloader;
 import io.blipdb.server.backup.BackupFiles;
+import io.blipdb.server.backup.BackupPosition;
 import io.blipdb.server.backup.BackupPruner;
 import io.blipdb.server.backup.BackupUploader;
 import io.blipdb.server.backup.DamagedObjectException;
@@ -24,7 +24,8 @@ record S3Backups(BackupCatalog catalog) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         try (var transfer = new TransferDirectory(dataDirectory)) {
             long seqno = node.createBackup(transfer.getBackupPath());
-            BackupPosition position = OfflineRecovery.readBackupHistory(transfer.getBackupPath()).position();
+            BackupPosition position =
+                    OfflineRecovery.readBackupHistory(transfer.getBackupPath()).position();
             try (BackupFiles files = BackupFiles.openFiles(transfer.getBackupPath())) {
                 // From here on, the kernel frees the files' space however this process ends.
                 transfer.deleteBackups();

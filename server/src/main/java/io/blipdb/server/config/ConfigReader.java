@@ -127,7 +127,7 @@ public final class ConfigReader {
                 table.findPath("data_dir", file).orElse(file.resolveSibling("data")),
                 table.findPath("runtime_dir", file),
                 table.findLocation("archive_dir", file),
- table.findPath("archive_passphrase_file", file),
+                table.findPath("archive_passphrase_file", file),
                 parseCompression(table.getString("compression", "lz4")),
                 table.getString("bind_address", local.host()),
                 handoverTimeout,

@@ -1,7 +1,5 @@
 package io.blipdb.server.node;
 
-import io.blipdb.server.archive.Archives;
-import io.blipdb.server.archive.Archive;
 import com.google.common.io.Closer;
 import io.blipdb.binlog.NodeBinaryLogProvider;
 import io.blipdb.binlog.follower.Follower;
@@ -18,6 +16,8 @@ import io.blipdb.replication.node.Replica;
 import io.blipdb.server.admin.AdminServer;
 import io.blipdb.server.admin.ControlEndpoint;
 import io.blipdb.server.admin.NodeEndpoint;
+import io.blipdb.server.archive.Archive;
+import io.blipdb.server.archive.Archives;
 import io.blipdb.server.archive.BacklogGuard;
 import io.blipdb.server.archive.LogArchiver;
 import io.blipdb.server.config.NodeConfig;
@@ -88,9 +88,8 @@ public final class Node {
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
         backlogGuard = closer.register(BacklogGuard.start(runtime, replica, config.dataDirectory(), isArchiving));
-        archiver = configuredArchive
-                .map(archive -> closer.register(
-                        new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
+        archiver = configuredArchive.map(archive ->
+                closer.register(new LogArchiver(archive, runtime, replica.getTransactionManager(), backlogGuard)));
 
         var passwordCipher = new PasswordCipher(config.getCredentials()::readEncryptionKey);
         SqlEngine engine = new SqlEngine(

@@ -1,6 +1,5 @@
 package io.blipdb.server.node;
 
-import io.blipdb.server.archive.Archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.DeliveryPosition;
@@ -13,6 +12,7 @@ import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.LogImporter;
 import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.replication.node.Replica;
+import io.blipdb.server.archive.Archive;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.BackupHistory;
 import io.blipdb.server.config.NodeConfig;

@@ -1,6 +1,5 @@
 package io.blipdb.server.archive;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +44,9 @@ class ArchiveReaderTest {
     @Test
     void everyChangedByteAndEveryTruncationIsAnError() throws IOException {
         writeEntries(0, 1, 3);
-        Path file = Path.of(ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.ENTRIES_SUFFIX).getFirst().toString());
+        Path file = Path.of(ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.ENTRIES_SUFFIX)
+                .getFirst()
+                .toString());
         byte[] original = Files.readAllBytes(file);
         for (int offset = 0; offset < original.length; offset++) {
             byte[] damaged = original.clone();

@@ -39,7 +39,8 @@ class ObjectArchiveTest {
                     nextSeqno++;
                 }
             } catch (IOException _) {
-                assertThat(nextSeqno == 1 || readSeqnos(archive, nextSeqno - 1).size() == nextSeqno - 1).isTrue();
+                assertThat(nextSeqno == 1 || readSeqnos(archive, nextSeqno - 1).size() == nextSeqno - 1)
+                        .isTrue();
             }
         }
         assertThat(nextSeqno).isGreaterThan(20);
@@ -50,7 +51,8 @@ class ObjectArchiveTest {
         RecordWriter writer = createFile(0, 1);
         syncEntry(writer, 1);
         Map<String, byte[]> earlierObjects = Map.copyOf(objects);
-        ArchiveFile listedFile = ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ENTRIES_SUFFIX).getFirst();
+        ArchiveFile listedFile = ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ENTRIES_SUFFIX)
+                .getFirst();
         syncEntry(writer, 2);
 
         assertThat(objects).hasSameSizeAs(earlierObjects);
@@ -78,7 +80,9 @@ class ObjectArchiveTest {
 
         assertThatThrownBy(() -> readSeqnos(archive, 2)).hasMessageContaining("ends after seqno 1");
         assertThat(readSeqnos(abandoned, 2)).containsExactly(1L, 2L);
-        assertThat(archive.listAbandonedArchives(CLUSTER_ID)).map(Object::toString).containsExactly("memory/abandoned-0");
+        assertThat(archive.listAbandonedArchives(CLUSTER_ID))
+                .map(Object::toString)
+                .containsExactly("memory/abandoned-0");
     }
 
     @Test

@@ -49,8 +49,8 @@ final class BackupFixture {
                 Files.writeString(directory.resolve(index + ".sst"), contents[index]);
             }
             try (BackupFiles files = BackupFiles.openFiles(directory)) {
-                BackupUploader.Result result =
-                        BackupUploader.uploadBackup(catalog, files, new BackupPosition(clusterId, seqno, 1, null), seqno, START_TIME, false);
+                BackupUploader.Result result = BackupUploader.uploadBackup(
+                        catalog, files, new BackupPosition(clusterId, seqno, 1, null), seqno, START_TIME, false);
                 CONTENTS_BY_NAME.put(result.name(), List.of(contents));
                 return result;
             }

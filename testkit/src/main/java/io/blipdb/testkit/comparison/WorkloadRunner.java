@@ -84,14 +84,15 @@ final class WorkloadRunner {
                 connectionsPerNode,
                 Math.min(CpuAffinity.readAllowedCores().size(), connectionsPerNode),
                 1);
-        try (OnSale onSale = OnSale.loadData(cluster.target(), options, warmup.plus(duration), 20_000_000, discard)) {
+        try (OnSale onSale =
+                OnSale.loadData(cluster.clientTarget(), options, warmup.plus(duration), 20_000_000, discard)) {
             LoadGenerator generator = onSale.startLoad(warmup);
             Thread.sleep(warmup);
             CpuMeter meter = new CpuMeter(cluster);
             Latencies latencies = LiveReporter.reportSeconds(generator, duration.toSeconds(), "", discard);
             LatencySummary writes = LatencySummary.of(latencies.writes(), (double) duration.toSeconds());
             CpuMeter.Usage cpuUsage = meter.measureUsage();
-            OnSaleResult result = onSale.verifyNodes(generator.stop());
+            OnSaleResult result = onSale.verifyNodes(generator.stop(), cluster.target());
             result.printSummary(System.out);
             long retryCount = result.load().retryCount();
             return new Throughput(
@@ -116,7 +117,7 @@ final class WorkloadRunner {
     }
 
     private HotSale loadHotSale(SalePattern pattern) throws IOException, SQLException {
-        HotSale sale = new HotSale(cluster.target(), pattern, pattern.getDefaultStock(), null);
+        HotSale sale = new HotSale(cluster.clientTarget(), pattern, pattern.getDefaultStock(), null);
         sale.loadData();
         return sale;
     }
@@ -124,7 +125,7 @@ final class WorkloadRunner {
     private Throughput runSysbench(String workload, int connectionsPerNode) throws IOException, SQLException {
         // With hundreds of threads, sysbench's Lua compiler stalls some of them for seconds, against any server.
         Path script = Files.writeString(workDirectory.resolve("workload.lua"), "jit.off() require('" + workload + "')");
-        List<HostAndPort> endpoints = cluster.target().endpoints();
+        List<HostAndPort> endpoints = cluster.clientTarget().endpoints();
         if (!sysbenchPrepared) {
             cluster.target().createDatabase();
             invokeSysbench(script, endpoints.subList(0, 1), 4, duration, "prepare");
@@ -151,8 +152,16 @@ final class WorkloadRunner {
         return SystemCommands.runCommand(
                 "sysbench",
                 script,
-                "--mysql-host=" + endpoints.stream().map(HostAndPort::getHost).collect(Collectors.joining(",")),
-                "--mysql-port=" + endpoints.getFirst().getPort(),
+                "--mysql-host="
+                        + endpoints.stream()
+                                .map(HostAndPort::getHost)
+                                .distinct()
+                                .collect(Collectors.joining(",")),
+                "--mysql-port="
+                        + endpoints.stream()
+                                .map(endpoint -> Integer.toString(endpoint.getPort()))
+                                .distinct()
+                                .collect(Collectors.joining(",")),
                 "--mysql-user=" + target.user(),
                 "--mysql-password=" + target.password(),
                 "--mysql-db=" + target.database(),

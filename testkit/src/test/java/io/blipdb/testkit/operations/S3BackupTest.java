@@ -1,19 +1,16 @@
 package io.blipdb.testkit.operations;
 
-import static io.blipdb.testkit.operations.PointInTimeRecoveryTest.waitUntilArchived;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.HashMap;
-import java.time.Duration;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
+import static io.blipdb.testkit.operations.PointInTimeRecoveryTest.waitUntilArchived;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.backup.ObjectStore;
 import io.blipdb.server.backup.S3ObjectStore;
+import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.config.SecretFiles;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -22,14 +19,17 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -165,13 +165,22 @@ class S3BackupTest {
             executeSql(original.getNode("node2"), "DELETE FROM shop.bookings");
             assertThat(executeSql(archiver, rowsQuery)).isEmpty();
             waitUntilArchived(archiver);
-            assertThat(runBackup(0, server.getPort(), "prune-archive", configOption, url)).containsPattern("Deleted [1-9]");
+            assertThat(runBackup(0, server.getPort(), "prune-archive", configOption, url))
+                    .containsPattern("Deleted [1-9]");
             archiver.stop();
         }
 
         try (LocalCluster restored = Operator.createCluster(directory.resolve("recovered"), 1)) {
             LocalNode copy = restored.getNode("node1");
-            runBackup(0, server.getPort(), "restore", formatConfigOption(copy), url, "--archive", url, "--until-time=" + time);
+            runBackup(
+                    0,
+                    server.getPort(),
+                    "restore",
+                    formatConfigOption(copy),
+                    url,
+                    "--archive",
+                    url,
+                    "--until-time=" + time);
             restored.start();
             assertThat(executeSql(copy, rowsQuery)).isEqualTo(expectedRows);
         }
