@@ -24,7 +24,7 @@ public final class Keys {
     /** It holds no data. From cluster version 4, a write to it in a writeset is an annotation, which is not applied. */
     public static final int ANNOTATION_KEYSPACE_ID = 13;
 
-    /** It holds no data. From cluster version 4, its locks are the reservations of uncommitted guarded deltas. */
+    /** It holds no data. In cluster version 4, its locks are the reservations of deltas and the markers of table locks. */
     public static final int RESERVATION_KEYSPACE_ID = 12;
 
     /** Keyspaces from this one on hold rows and index entries. The lower ones hold definitions and bookkeeping. */

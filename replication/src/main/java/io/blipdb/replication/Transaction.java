@@ -170,6 +170,9 @@ public interface Transaction extends AutoCloseable {
      */
     void lockKeyspace(int keyspaceId, LockMode mode);
 
+    /** Like {@link #lockKeyspace} in SHARED mode, for all present and future user keyspaces. */
+    void lockGlobally();
+
     /**
      * Optionally precedes a SKIP_LOCKED read. It locks the first {@code rowCount} available rows with one request,
      * where {@link #lockRow} alone needs a request and a restart for each row that it examines.

@@ -134,7 +134,7 @@ public final class Applier {
         this.certifier = state.certifier();
         this.position = state.position();
         this.viewMemberIds = state.viewMemberIds();
-        locks.installTable(state.lockTable(), certifier.getClusterVersion());
+        locks.installTable(state.lockTable().get(), certifier.getClusterVersion());
         this.snapshot = new SharedSnapshot(
                 store.createSnapshot(), position.seqno(), certifier.getCatalogVersion(), certifier.getClusterVersion());
         this.appliedState = new AppliedState(snapshot, certifier.getWindow());
@@ -240,7 +240,7 @@ public final class Applier {
         writer.finishWrites();
         isFlushNeeded = false;
         return flushScheduler.startFlush(
-                new PersistentState(position, viewMemberIds, certifier, locks.encodeTable(), capture.captureState()));
+                new PersistentState(position, viewMemberIds, certifier, locks.captureTable(), capture.captureState()));
     }
 
     /** Replaces the store, the certifier and the position by those of a checkpoint. Delivery must be suspended. */
@@ -255,7 +255,7 @@ public final class Applier {
         certifier = state.certifier();
         position = state.position();
         viewMemberIds = state.viewMemberIds();
-        locks.installTable(state.lockTable(), certifier.getClusterVersion());
+        locks.installTable(state.lockTable().get(), certifier.getClusterVersion());
         publishIdleState();
         capture.startCapture(appliedState::acquireSnapshot, state.captureState().get());
     }

@@ -16,7 +16,7 @@ public record PersistentState(
         DeliveryPosition position,
         List<Integer> viewMemberIds,
         Certifier certifier,
-        byte[] lockTable,
+        Supplier<byte[]> lockTable,
         Supplier<byte[]> captureState) {
     /** {@code windowCapacityBytes} applies only to an empty store; afterwards it is part of the state. */
     static PersistentState decode(RecoveryPoint point, DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
@@ -25,7 +25,7 @@ public record PersistentState(
                     DeliveryPosition.INITIAL,
                     List.of(),
                     new Certifier(deltaEvaluator, windowCapacityBytes),
-                    new byte[0],
+                    () -> new byte[0],
                     () -> new byte[0]);
         }
         var reader = new BinaryReader(point.state());
@@ -38,7 +38,7 @@ public record PersistentState(
         boolean isVersion3 = clusterVersion >= VersionRange.VERSION_3;
         byte[] lockTable = isVersion3 ? reader.readArray() : new byte[0];
         byte[] captureState = isVersion3 ? reader.readArray() : new byte[0];
-        return new PersistentState(position, viewMemberIds, certifier, lockTable, () -> captureState);
+        return new PersistentState(position, viewMemberIds, certifier, () -> lockTable, () -> captureState);
     }
 
     /** Returns the position of the store that holds {@code point}, which must not be empty. */
@@ -60,7 +60,7 @@ public record PersistentState(
                     .writeList(viewMemberIds, writer::writeByte);
             certifierState.writeTo(writer);
             if (clusterVersion >= VersionRange.VERSION_3) {
-                writer.writeArray(lockTable).writeArray(captureState.get());
+                writer.writeArray(lockTable.get()).writeArray(captureState.get());
             }
             return new RecoveryPoint(position.seqno(), writer.toByteArray(), clusterVersion >= VersionRange.VERSION_4);
         };

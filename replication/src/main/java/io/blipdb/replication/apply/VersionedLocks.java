@@ -2,6 +2,7 @@ package io.blipdb.replication.apply;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.Access;
@@ -12,6 +13,7 @@ import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.upgrade.ReleasedLockProtocol;
 import io.blipdb.replication.upgrade.ReleasedLockTable;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,12 +91,13 @@ final class VersionedLocks {
         }
     }
 
-    /** Returns whether the heap may have no room for {@link #encodeTable}, as in the replay of a log of version 3. */
+    /** Returns whether the heap may have no room for {@link #captureTable}, as in the replay of a log of version 3. */
     boolean isTableOversized() {
         return releasedTable != null && releasedTable.isOversized();
     }
 
-    byte[] encodeTable() {
-        return releasedTable == null ? manager.encodeTable() : releasedTable.encode();
+    /** Any thread may later call the supplier, which encodes the table as it is now. */
+    Supplier<byte[]> captureTable() {
+        return releasedTable == null ? manager.captureTable() : Suppliers.ofInstance(releasedTable.encode());
     }
 }

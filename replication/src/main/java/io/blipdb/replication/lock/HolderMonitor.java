@@ -6,6 +6,7 @@ import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.lock.LockCommand.Revoke.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,17 +131,18 @@ final class HolderMonitor {
         for (LockHolder holder : table.getHolders()) {
             boolean isSingleStatement = holder.identity.isSingleStatement();
             if (hasFailed(holder, nowNanos)
-                    && ((isSingleStatement && areStatementsAwaited) || table.findBlockingLock(holder) != null)) {
+                    && ((isSingleStatement && areStatementsAwaited)
+                            || table.getRules().findBlockingLock(holder) != null)) {
                 failedMemberIds.add(holder.memberId);
                 if (isSingleStatement) {
-                    revocations.add(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, true));
+                    revocations.add(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, Scope.LOCKS));
                 }
             }
         }
         for (LockHolder holder : table.getHolders()) {
             boolean isFailed = failedMemberIds.contains(holder.memberId) || isSilent(holder.memberId, nowNanos);
-            if (isFailed && holder.awaitedLock != null) {
-                revocations.addFirst(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, false));
+            if (isFailed && holder.queuedRequest != null) {
+                revocations.addFirst(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, Scope.WAIT));
             }
         }
         return revocations;

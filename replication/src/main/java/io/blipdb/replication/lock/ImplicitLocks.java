@@ -1,8 +1,6 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.RowKey;
-import io.blipdb.replication.certification.Access;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,43 +29,43 @@ final class ImplicitLocks {
 
     /** Receives an implicit lock that has to become explicit. */
     interface Converter {
-        void convertLock(LockOwner holder, Access lock);
+        void convertLock(LockOwner holder, Lock lock);
     }
 
     private final Map<RowKey, Entry> entries = new HashMap<>();
 
     /** Returns false if another transaction has locked one of {@code keys}, and otherwise locks them with {@code locksKeys}. */
-    boolean tryLockKeys(LockOwner owner, List<Access> keys, boolean locksKeys) {
+    boolean tryLockKeys(LockOwner owner, List<Lock> keys, boolean locksKeys) {
         List<RowKey> rowKeys = hashKeys(keys);
         synchronized (this) {
             for (int index = 0; index < keys.size(); index++) {
                 Entry entry = entries.get(rowKeys.get(index));
-                if (entry != null && entry.conflictsWith(owner, RowLockMode.of(keys.get(index)))) {
+                if (entry != null && entry.conflictsWith(owner, keys.get(index).mode())) {
                     return false;
                 }
             }
             int lockCount = locksKeys ? Math.min(keys.size(), LockSets.MAX_LOCK_COUNT - owner.implicitLocks.size()) : 0;
             for (int index = 0; index < lockCount; index++) {
-                addLock(owner, rowKeys.get(index), RowLockMode.of(keys.get(index)));
+                addLock(owner, rowKeys.get(index), keys.get(index).mode());
             }
             return true;
         }
     }
 
     /** Passes the locks that conflict with {@code keys} to {@code converter}, unless they were passed before. */
-    synchronized void convertConflicting(LockOwner owner, List<Access> keys, Converter converter) {
+    synchronized void convertConflicting(LockOwner owner, List<Lock> keys, Converter converter) {
         for (int index = 0; index < keys.size() && !entries.isEmpty(); index++) {
-            Access key = keys.get(index);
+            Lock key = keys.get(index);
             Entry entry = entries.get(new RowKey(key.key()));
-            if (entry != null && !entry.isExplicit && entry.conflictsWith(owner, RowLockMode.of(key))) {
+            if (entry != null && !entry.isExplicit && entry.conflictsWith(owner, key.mode())) {
                 entry.isExplicit = true;
-                Access lock = Access.ofKey(entry.mode.getKind(), key.key(), ColumnMask.ALL);
+                Lock lock = Lock.ofKey(key.key(), entry.mode);
                 entry.holders.forEach(holder -> converter.convertLock(holder, lock));
             }
         }
     }
 
-    private static List<RowKey> hashKeys(List<Access> keys) {
+    private static List<RowKey> hashKeys(List<Lock> keys) {
         List<RowKey> rowKeys = new ArrayList<>(keys.size());
         keys.forEach(key -> rowKeys.add(new RowKey(key.key())));
         return rowKeys;
@@ -85,7 +83,7 @@ final class ImplicitLocks {
         }
     }
 
-    synchronized void releaseKeys(LockOwner owner, List<Access> keys) {
+    synchronized void releaseKeys(LockOwner owner, List<Lock> keys) {
         for (RowKey key : hashKeys(keys)) {
             Entry entry = entries.get(key);
             if (entry != null) {

@@ -1,68 +1,233 @@
 package io.blipdb.replication.lock;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.certification.AccessKind;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One granted or awaited lock of the {@link LockTable}, on a key or a range. */
-final class Lock {
-    /** The rank of a lock that was granted without a wait. */
-    static final long FIRST_RANK = 0;
-
-    static final Comparator<Lock> QUEUE_ORDER = (first, second) -> first.rank != second.rank
-            ? Long.compare(first.rank, second.rank)
-            : Long.compare(first.arrivalNumber, second.arrivalNumber);
-
-    final LockHolder holder;
-    final Access access;
-    final RowLockMode mode;
-
-    /** Nodes take turns in a queue: the waiters of one node have consecutive ranks. */
-    final long rank;
-
-    final long arrivalNumber;
-    boolean isGranted;
-
-    /** Set where waiting behind the other waiters would be a deadlock, as for the upgrade of a shared lock. */
-    boolean passesWaiters;
-
-    /** Where it is in the {@link HashedLocks}. */
-    int bucketIndex;
-
-    /** Where a lock on a single key is in the {@link OrderedLocks}. */
-    LockBounds.@Nullable Bound bound;
-
-    Lock(LockHolder holder, Access access, long rank, long arrivalNumber) {
-        this.holder = holder;
-        this.access = access;
-        this.mode = RowLockMode.of(access);
-        this.rank = rank;
-        this.arrivalNumber = arrivalNumber;
+/** A lock that a transaction requests or holds: a resource, a mode, a flag and an optional escrow. Immutable. */
+public final class Lock {
+    /** What is locked. Each spans the keys from {@link #key} to {@link #end}, so two overlap if their keys do. */
+    public enum Resource {
+        KEY,
+        /** A range within one keyspace, with its gaps. */
+        RANGE,
+        /** One index of a table. It locks no row, so NOWAIT and SKIP LOCKED wait for it. */
+        TABLE,
+        /** Like TABLE, for all user keyspaces, including future ones. */
+        GLOBAL
     }
 
-    /** {@code other} overlaps this lock. */
-    boolean waitsFor(Lock other) {
-        return !other.holder.equals(holder)
-                && !mode.isCompatibleWith(other.mode)
-                && (other.isGranted
-                        ? !LockUpgrades.passesLock(this, other)
-                        : !passesWaiters && QUEUE_ORDER.compare(other, this) < 0);
+    /** By their first keys. A lock precedes those with the same first key that it covers. */
+    public static final Comparator<Lock> KEY_ORDER = Comparator.comparing(Lock::key, Arrays::compareUnsigned)
+            .thenComparing(
+                    Lock::end,
+                    Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
+            .thenComparing(Lock::mode, Comparator.reverseOrder())
+            .thenComparing(Lock::resource, Comparator.reverseOrder())
+            .thenComparing(Lock::flag);
+
+    /** Spreads a CRC, which is linear, over the high bits. */
+    private static final int HASH_MULTIPLIER = 0x9E3779B9;
+
+    private static final int OBJECT_OVERHEAD_BYTES = 128;
+
+    private final Resource resource;
+    private final byte[] key;
+    private final byte @Nullable [] end;
+    private final RowLockMode mode;
+    private final LockFlag flag;
+    private final @Nullable Escrow escrow;
+
+    // The thread that creates the lock derives these, so that the apply thread need not.
+    private final int keyspaceId;
+    private final int keyHash;
+
+    Lock(
+            Resource resource,
+            byte[] key,
+            byte @Nullable [] end,
+            RowLockMode mode,
+            LockFlag flag,
+            @Nullable Escrow escrow) {
+        checkArgument(
+                end == null
+                        ? resource == Resource.KEY
+                        : resource != Resource.KEY && Arrays.compareUnsigned(key, end) < 0,
+                "The end of the lock does not fit the resource %s",
+                resource);
+        this.resource = resource;
+        this.key = key;
+        this.end = end;
+        this.mode = mode;
+        this.flag = flag;
+        this.escrow = escrow;
+        this.keyspaceId = Keys.getKeyspaceId(key);
+        this.keyHash = hashKey(key);
     }
 
-    void writeTo(BinaryWriter writer) {
-        access.writeTo(writer);
-        writer.writeVarint(rank)
-                .writeVarint(arrivalNumber)
-                .writeBoolean(isGranted)
-                .writeBoolean(passesWaiters);
+    public static Lock ofKey(byte[] key, RowLockMode mode) {
+        return ofRange(key, null, mode);
     }
 
-    static Lock readFrom(BinaryReader reader, LockHolder holder) {
-        var lock = new Lock(holder, Access.readFrom(reader), reader.readVarint(), reader.readVarint());
-        lock.isGranted = reader.readBoolean();
-        lock.passesWaiters = reader.readBoolean();
-        return lock;
+    /** Without {@code end} it is the lock on the key {@code start}. */
+    public static Lock ofRange(byte[] start, byte @Nullable [] end, RowLockMode mode) {
+        return new Lock(end == null ? Resource.KEY : Resource.RANGE, start, end, mode, LockFlag.NONE, null);
+    }
+
+    public static Lock ofTable(int keyspaceId, RowLockMode mode) {
+        byte[] start = Keys.getKeyspaceStart(keyspaceId);
+        return new Lock(Resource.TABLE, start, Keys.getKeyspaceEnd(keyspaceId), mode, LockFlag.NONE, null);
+    }
+
+    public static Lock ofGlobal(RowLockMode mode) {
+        byte[] start = Keys.getKeyspaceStart(Keys.FIRST_USER_KEYSPACE_ID);
+        return new Lock(Resource.GLOBAL, start, Keys.getKeyspaceEnd(Integer.MAX_VALUE), mode, LockFlag.NONE, null);
+    }
+
+    /** Returns the lock that protects {@code access}. Only DDL deletes a range, and locks its table for that. */
+    public static Lock of(Access access) {
+        return access.kind() == AccessKind.WRITE && access.end() != null
+                ? ofTable(Keys.getKeyspaceId(access.key()), RowLockMode.PARENT)
+                : ofRange(access.key(), access.end(), RowLockMode.of(access.kind()));
+    }
+
+    public static Lock ofInsert(byte[] key) {
+        return new Lock(Resource.KEY, key, null, RowLockMode.EXCLUSIVE, LockFlag.INSERTED, null);
+    }
+
+    static int hashKey(byte[] key) {
+        return Keys.hashKey(key) * HASH_MULTIPLIER;
+    }
+
+    public Resource resource() {
+        return resource;
+    }
+
+    public byte[] key() {
+        return key;
+    }
+
+    /** Returns the exclusive end, or null for {@link Resource#KEY}. */
+    public byte @Nullable [] end() {
+        return end;
+    }
+
+    public RowLockMode mode() {
+        return mode;
+    }
+
+    public LockFlag flag() {
+        return flag;
+    }
+
+    public @Nullable Escrow escrow() {
+        return escrow;
+    }
+
+    public int keyspaceId() {
+        return keyspaceId;
+    }
+
+    int keyHash() {
+        return keyHash;
+    }
+
+    public Lock withMode(RowLockMode newMode) {
+        return new Lock(resource, key, end, newMode, flag, escrow);
+    }
+
+    public Lock withFlag(LockFlag newFlag) {
+        return new Lock(resource, key, end, mode, newFlag, escrow);
+    }
+
+    public Lock withEscrow(@Nullable Escrow newEscrow) {
+        return new Lock(resource, key, end, mode, flag, newEscrow);
+    }
+
+    Lock withKeyspaceId(int newId) {
+        Access moved = toAccess().withKeyspaceId(newId);
+        return new Lock(resource, moved.key(), moved.end(), mode, flag, escrow);
+    }
+
+    /** Returns the lock that waits until the writers of this key have ended, or with an escrow until that is released. */
+    public Lock toWaitOnly() {
+        return new Lock(resource, key, end, RowLockMode.SHARED, LockFlag.WAIT_ONLY, escrow);
+    }
+
+    /** Returns the access whose conflict with a commit shows that the locked keys have changed. */
+    public Access toAccess() {
+        return new Access(mode.getKind(), key, end, ColumnMask.ALL);
+    }
+
+    public byte[] getExclusiveEnd() {
+        return end == null ? Keys.getSuccessor(key) : end;
+    }
+
+    public boolean isTableLock() {
+        return (resource == Resource.TABLE || resource == Resource.GLOBAL) && flag != LockFlag.INTENTION;
+    }
+
+    /** Returns the nominal heap cost. */
+    public int getWeightBytes() {
+        return OBJECT_OVERHEAD_BYTES + getKeyBytes();
+    }
+
+    public int getKeyBytes() {
+        return key.length
+                + (end == null ? 0 : end.length)
+                + (escrow == null ? 0 : escrow.amount().bytes().length);
+    }
+
+    /** Returns whether two transactions cannot have this lock and {@code other} at the same time. */
+    public boolean conflictsWith(Lock other) {
+        return !mode.isCompatibleWith(other.mode)
+                && canWaitFor(other)
+                && other.canWaitFor(this)
+                && (containsKey(other.key) || (other.end != null && other.containsKey(key)));
+    }
+
+    private boolean canWaitFor(Lock other) {
+        return switch (flag) {
+            case INTENTION -> other.isTableLock();
+            case WAIT_ONLY -> escrow == null || escrow.equals(other.escrow);
+            case NONE, INSERTED, PREEMPTIBLE -> true;
+        };
+    }
+
+    /** Returns whether the holder of this lock has no need for {@code other}. */
+    public boolean covers(Lock other) {
+        return mode.includes(other.mode)
+                && containsKey(other.key)
+                && (other.end == null || (end != null && Arrays.compareUnsigned(other.end, end) <= 0))
+                && (isTableLock() || !other.isTableLock())
+                && (flag == other.flag || (flag != LockFlag.PREEMPTIBLE && other.flag != LockFlag.INSERTED))
+                && (other.escrow == null || other.escrow.equals(escrow));
+    }
+
+    public boolean containsKey(byte[] other) {
+        return end == null ? Arrays.equals(key, other) : Keys.isInRange(other, key, end);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Lock lock
+                && resource == lock.resource
+                && mode == lock.mode
+                && flag == lock.flag
+                && Arrays.equals(key, lock.key)
+                && Arrays.equals(end, lock.end)
+                && Objects.equals(escrow, lock.escrow);
+    }
+
+    @Override
+    public int hashCode() {
+        return keyHash + 31 * Arrays.hashCode(end) + Objects.hashCode(escrow) + mode.ordinal();
     }
 }

@@ -1,18 +1,21 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.certification.Access;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap of the {@link LockTable}. Its decisions are part of the table's rules, so the limits are the same on
  * every node, and fit the smallest supported heap.
  */
-final class LockCapacity {
-    /** About 40 MiB on every node. */
+public final class LockCapacity {
+    /** The table omits the insert locks of a request that has more, if they would fill over half of its capacity. */
+    public static final int MAX_GUARANTEED_INSERT_COUNT = 1000;
+
+    /** About 20 MiB on every node. */
     private static final int MAX_LOCK_COUNT = 100_000;
 
-    static final int MAX_OPTIONAL_LOCK_COUNT = MAX_LOCK_COUNT / 2;
+    public static final int MAX_OPTIONAL_LOCK_COUNT = MAX_LOCK_COUNT / 2;
 
     /** A flush copies the keys several times. */
     private static final long MAX_KEY_BYTES = 8 << 20;
@@ -28,42 +31,64 @@ final class LockCapacity {
     private long lockCount;
     private long keyBytes;
 
-    boolean hasRoom(LockHolder holder, List<Access> addedLocks) {
+    LockCapacity() {}
+
+    boolean hasRoom(LockHolder holder, List<Lock> addedLocks) {
         return hasRoomWithin(holder, addedLocks, MAX_LOCK_COUNT, MAX_KEY_BYTES);
     }
 
     /** Like {@link #hasRoom}, for locks that a transaction can omit. They leave half of the table to the others. */
-    boolean hasRoomForOptionalLocks(@Nullable LockHolder holder, List<Access> addedLocks) {
+    boolean hasRoomForOptionalLocks(@Nullable LockHolder holder, List<Lock> addedLocks) {
         return hasRoomWithin(holder, addedLocks, MAX_OPTIONAL_LOCK_COUNT, MAX_KEY_BYTES / 2);
     }
 
-    private boolean hasRoomWithin(
-            @Nullable LockHolder holder, List<Access> addedLocks, int maxLockCount, long maxKeyBytes) {
-        long addedBytes = 0;
-        for (Access lock : addedLocks) {
-            addedBytes += lock.getKeyBytes();
+    /** Returns what the table takes for {@code requestedLocks}. Without room, those are whole keyspaces instead of keys. */
+    List<Lock> fitRequest(LockHolder holder, List<Lock> requestedLocks) {
+        if (hasRoomForOptionalLocks(holder, requestedLocks)) {
+            return requestedLocks;
         }
-        List<Lock> grantedLocks = holder == null ? List.of() : holder.grantedLocks;
+        List<Lock> others = omitLocks(requestedLocks, lock -> lock.flag() == LockFlag.INSERTED);
+        List<Lock> locks =
+                requestedLocks.size() - others.size() > MAX_GUARANTEED_INSERT_COUNT ? others : requestedLocks;
+        return hasRoom(holder, locks)
+                ? locks
+                : LockSets.coverKeyspaces(omitLocks(
+                        locks, lock -> lock.flag() == LockFlag.WAIT_ONLY || lock.mode() == RowLockMode.REFERENCE));
+    }
+
+    void changeUsage(int countChange, long bytesChange) {
+        lockCount += countChange;
+        keyBytes += bytesChange;
+    }
+
+    /** {@code sign} is 1 for a new {@code request}, and -1 for one that has ended. */
+    void changeUsage(QueuedRequest request, int sign) {
+        changeUsage(
+                sign * (request.awaitedLocks.size() + request.remainingLocks.size()),
+                sign * (computeKeyBytes(request.awaitedLocks) + computeKeyBytes(request.remainingLocks)));
+    }
+
+    private boolean hasRoomWithin(
+            @Nullable LockHolder holder, List<Lock> addedLocks, int maxLockCount, long maxKeyBytes) {
+        long addedBytes = computeKeyBytes(addedLocks);
         long excessCount = lockCount + addedLocks.size() - maxLockCount;
         long excessBytes = keyBytes + addedBytes - maxKeyBytes;
         return (excessCount <= 0 && excessBytes <= 0)
                 || (excessCount <= RESERVED_LOCK_COUNT
                         && excessBytes <= RESERVED_KEY_BYTES
-                        && grantedLocks.size() + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
-                        && computeKeyBytes(grantedLocks) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
+                        && (holder == null ? 0 : holder.getLockCount()) + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
+                        && (holder == null ? 0 : holder.getKeyBytes()) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
     }
 
-    void addLock(Access lock) {
-        lockCount++;
-        keyBytes += lock.getKeyBytes();
-    }
-
-    void removeLock(Access lock) {
-        lockCount--;
-        keyBytes -= lock.getKeyBytes();
+    private static List<Lock> omitLocks(List<Lock> locks, Predicate<Lock> isOmitted) {
+        return locks.stream().filter(isOmitted.negate()).toList();
     }
 
     private static long computeKeyBytes(List<Lock> locks) {
-        return locks.stream().mapToLong(lock -> lock.access.getKeyBytes()).sum();
+        long totalBytes = 0;
+        for (int index = 0; index < locks.size(); index++) {
+            totalBytes += locks.get(index).getKeyBytes();
+        }
+        return totalBytes;
     }
 }

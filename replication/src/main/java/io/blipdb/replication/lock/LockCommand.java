@@ -1,26 +1,25 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.certification.Access;
 import java.util.List;
 import java.util.Map;
 
-/** A change of the {@link LockTable} for one transaction. An {@link Access} stands for the lock that protects it. */
+/** A change of the {@link LockTable} for one transaction. */
 sealed interface LockCommand {
     long transactionId();
 
     /** Returns the locks that the command asks for. */
-    default List<Access> locks() {
+    default List<Lock> locks() {
         return List.of();
     }
 
     /** See {@link Acquire}. */
-    default List<Access> provisionalLocks() {
+    default List<Lock> releasedLocks() {
         return List.of();
     }
 
     /** Returns whether the transaction may give up locks with this command. */
     default boolean releasesLocks() {
-        return this instanceof Release || !provisionalLocks().isEmpty();
+        return this instanceof Release || !releasedLocks().isEmpty();
     }
 
     /** A command that the table answers, at once or after a wait. */
@@ -32,7 +31,7 @@ sealed interface LockCommand {
      * Queues for each of {@code locks} in turn, and replaces an earlier wait of the transaction.
      *
      * @param isInstant whether to release everything once the last lock is granted, which only waits for the holders
-     * @param provisionalLocks held locks that are released when the request first waits, or ends without a wait, unless
+     * @param releasedLocks held locks that are released when the request first waits, or ends without a wait, unless
      *     they cover one of the {@code locks} that it has passed by then
      */
     record Acquire(
@@ -40,10 +39,10 @@ sealed interface LockCommand {
             long requestId,
             OwnerIdentity identity,
             boolean isInstant,
-            List<Access> locks,
-            List<Access> provisionalLocks)
+            List<Lock> locks,
+            List<Lock> releasedLocks)
             implements Request {
-        Acquire(long transactionId, long requestId, OwnerIdentity identity, boolean isInstant, List<Access> locks) {
+        Acquire(long transactionId, long requestId, OwnerIdentity identity, boolean isInstant, List<Lock> locks) {
             this(transactionId, requestId, identity, isInstant, locks, List.of());
         }
     }
@@ -53,12 +52,7 @@ sealed interface LockCommand {
      * {@code sinceSeqno} conflicts. It leaves a wait of the transaction in place.
      */
     record TryAcquire(
-            long transactionId,
-            long requestId,
-            OwnerIdentity identity,
-            int maxCount,
-            long sinceSeqno,
-            List<Access> locks)
+            long transactionId, long requestId, OwnerIdentity identity, int maxCount, long sinceSeqno, List<Lock> locks)
             implements Request {}
 
     /** Moves the locks of an earlier attempt of {@code identity} to this transaction. */
@@ -74,14 +68,16 @@ sealed interface LockCommand {
     record CancelWait(long transactionId) implements LockCommand {}
 
     /**
-     * Cancels the wait of another node's transaction, and with {@code takesLocks} also takes all its locks. It has no
-     * effect unless {@code grantSeqno} is still the seqno of the transaction's latest grant.
+     * Takes {@code scope} from another node's transaction. It has no effect unless {@code grantSeqno} is still the seqno of the
+     * transaction's latest grant or takeover.
      */
-    record Revoke(long transactionId, long grantSeqno, boolean takesLocks) implements LockCommand {}
-
-    /**
-     * Releases a routed transaction whose node has left the view, unless it has had a grant or a takeover since
-     * {@code grantSeqno}.
-     */
-    record Expire(long transactionId, long grantSeqno) implements LockCommand {}
+    record Revoke(long transactionId, long grantSeqno, Scope scope) implements LockCommand {
+        enum Scope {
+            WAIT,
+            /** Also its locks, if another node waits for one. Its writeset is then rejected. */
+            LOCKS,
+            /** Everything, since its node has left the view and its routed session has not moved. */
+            HOLDER
+        }
+    }
 }

@@ -1,7 +1,7 @@
 package io.blipdb.replication.lock;
 
 import com.google.common.collect.ImmutableMap;
-import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -23,13 +23,14 @@ public final class LockEntryFormat {
     private static final int CANCEL_WAIT = 4;
     private static final int REVOKE = 5;
     private static final int REPLACE_KEYSPACES = 6;
-    private static final int EXPIRE = 7;
-
-    /** An {@link Acquire} that is followed by its provisional locks. */
-    private static final int REACQUIRE = 8;
 
     /** Added to the type of a request whose identity is followed by its stream. */
     private static final int STREAM_FLAG = 0x40;
+
+    private static final List<Lock.Resource> RESOURCES = List.of(Lock.Resource.values());
+    private static final List<RowLockMode> MODES = List.of(RowLockMode.values());
+    private static final List<LockFlag> FLAGS = List.of(LockFlag.values());
+    private static final List<Revoke.Scope> SCOPES = List.of(Revoke.Scope.values());
 
     private LockEntryFormat() {}
 
@@ -48,23 +49,48 @@ public final class LockEntryFormat {
         return reader.readList(() -> readCommand(reader, reader.readLong()));
     }
 
-    static void writeLocks(BinaryWriter writer, List<Access> locks) {
-        writer.writeList(locks, lock -> lock.writeTo(writer));
+    static void writeLocks(BinaryWriter writer, List<Lock> locks) {
+        writer.writeList(locks, lock -> writeLock(writer, lock));
     }
 
-    static List<Access> readLocks(BinaryReader reader) {
-        return reader.readList(() -> Access.readFrom(reader));
+    static List<Lock> readLocks(BinaryReader reader) {
+        return reader.readList(() -> readLock(reader));
+    }
+
+    static void writeLock(BinaryWriter writer, Lock lock) {
+        byte[] end = lock.end();
+        Escrow escrow = lock.escrow();
+        writer.writeByte(lock.resource().ordinal()).writeArray(lock.key());
+        if (end != null) {
+            writer.writeArray(end);
+        }
+        writer.writeByte(lock.mode().ordinal()).writeByte(lock.flag().ordinal()).writeBoolean(escrow != null);
+        if (escrow != null) {
+            writer.writeLong(escrow.transactionId())
+                    .writeVarint(escrow.writeIndex())
+                    .writeArray(escrow.amount().bytes());
+        }
+    }
+
+    static Lock readLock(BinaryReader reader) {
+        Lock.Resource resource = reader.readConstant(RESOURCES);
+        return new Lock(
+                resource,
+                reader.readArray(),
+                resource == Lock.Resource.KEY ? null : reader.readArray(),
+                reader.readConstant(MODES),
+                reader.readConstant(FLAGS),
+                reader.readBoolean()
+                        ? new Escrow(reader.readLong(), reader.readVarintAsInt(), new RowKey(reader.readArray()))
+                        : null);
     }
 
     private static void writeCommand(BinaryWriter writer, LockCommand command) {
         switch (command) {
             case Acquire request -> {
-                int type = request.releasesLocks() ? REACQUIRE : ACQUIRE;
-                writeRequestHeader(writer, type, request.requestId(), request.identity());
+                writeRequestHeader(writer, ACQUIRE, request.requestId(), request.identity());
                 writeLocks(writer.writeBoolean(request.isInstant()), request.locks());
-                if (type == REACQUIRE) {
-                    writeLocks(writer, request.provisionalLocks());
-                }
+                writeLocks(writer, request.releasedLocks());
             }
             case TryAcquire request -> {
                 writeRequestHeader(writer, TRY_ACQUIRE, request.requestId(), request.identity());
@@ -79,10 +105,11 @@ public final class LockEntryFormat {
                         .writeList(
                                 request.newIdsByOldId().entrySet(),
                                 ids -> writer.writeVarint(ids.getKey()).writeVarint(ids.getValue()));
-            case LockCommand.Expire expiry -> writer.writeByte(EXPIRE).writeVarint(expiry.grantSeqno());
             case CancelWait _ -> writer.writeByte(CANCEL_WAIT);
             case Revoke revocation ->
-                writer.writeByte(REVOKE).writeVarint(revocation.grantSeqno()).writeBoolean(revocation.takesLocks());
+                writer.writeByte(REVOKE)
+                        .writeVarint(revocation.grantSeqno())
+                        .writeByte(revocation.scope().ordinal());
         }
     }
 
@@ -102,14 +129,14 @@ public final class LockEntryFormat {
     private static LockCommand readCommand(BinaryReader reader, long transactionId) {
         int type = reader.readByte();
         return switch (type) {
-            case ACQUIRE, ACQUIRE | STREAM_FLAG, REACQUIRE, REACQUIRE | STREAM_FLAG ->
+            case ACQUIRE, ACQUIRE | STREAM_FLAG ->
                 new Acquire(
                         transactionId,
                         reader.readVarint(),
                         readIdentity(reader, type),
                         reader.readBoolean(),
                         readLocks(reader),
-                        (type & ~STREAM_FLAG) == REACQUIRE ? readLocks(reader) : List.of());
+                        readLocks(reader));
             case TRY_ACQUIRE, TRY_ACQUIRE | STREAM_FLAG ->
                 new TryAcquire(
                         transactionId,
@@ -126,9 +153,8 @@ public final class LockEntryFormat {
                         reader.readVarint(),
                         ImmutableMap.copyOf(
                                 reader.readList(() -> Map.entry(reader.readVarintAsInt(), reader.readVarintAsInt()))));
-            case EXPIRE -> new LockCommand.Expire(transactionId, reader.readVarint());
             case CANCEL_WAIT -> new CancelWait(transactionId);
-            case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readBoolean());
+            case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readConstant(SCOPES));
             default -> throw new IllegalArgumentException("Unknown lock command type " + type);
         };
     }

@@ -1,13 +1,12 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.certification.Access;
 import org.jspecify.annotations.Nullable;
 
 /** What a change of the {@link LockTable} means for one transaction. */
 sealed interface LockEvent {
     long transactionId();
 
-    record Queued(long transactionId, Access lock, boolean isInstant) implements LockEvent {}
+    record Queued(long transactionId, Lock lock, boolean isInstant) implements LockEvent {}
 
     /** Only a {@link LockCommand.TakeOver} is ever refused. */
     record Answered(long transactionId, long requestId, boolean isGranted) implements LockEvent {}
@@ -15,10 +14,10 @@ sealed interface LockEvent {
     /** Ends a {@link LockCommand.TryAcquire} that would have got more locks if the table had room. */
     record TableFull(long transactionId, long requestId) implements LockEvent {}
 
-    /** Ends a {@link LockCommand.TryAcquire} at a free row under a table lock, for which {@code markerWait} waits. */
-    record TableLocked(long transactionId, long requestId, Access markerWait) implements LockEvent {}
+    /** Ends a {@link LockCommand.TryAcquire} at a free row under a table lock, for which {@code tableWait} waits. */
+    record TableLocked(long transactionId, long requestId, Lock tableWait) implements LockEvent {}
 
-    record Deadlocked(long transactionId, long requestId, Access lock) implements LockEvent {}
+    record Deadlocked(long transactionId, long requestId, Lock lock) implements LockEvent {}
 
     /** Another node has cancelled its wait. */
     record WaitRevoked(long transactionId) implements LockEvent {}
@@ -27,5 +26,5 @@ sealed interface LockEvent {
     record Fenced(long transactionId, long requestId) implements LockEvent {}
 
     /** It has lost its locks, because of {@code awaitedLock} if that is known. */
-    record LocksLost(long transactionId, @Nullable Access awaitedLock) implements LockEvent {}
+    record LocksLost(long transactionId, @Nullable Lock awaitedLock) implements LockEvent {}
 }

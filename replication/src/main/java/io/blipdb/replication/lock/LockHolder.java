@@ -1,36 +1,54 @@
 package io.blipdb.replication.lock;
 
-import com.google.common.collect.Iterables;
-import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.codec.BinaryWriter;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one transaction, of any node, in the {@link LockTable}. */
 final class LockHolder {
+    private static final int INITIAL_CAPACITY = 8;
+    private static final Lock[] NO_LOCKS = {};
+    private static final long[] NO_TAGS = {};
+
     long transactionId;
     int memberId;
     OwnerIdentity identity;
-    final List<Lock> grantedLocks = new ArrayList<>(2);
+
+    /** Whether a takeover by the owner of {@code identity} gets the locks of this holder. */
+    boolean isLatestAttempt;
+
+    /** Whether its locks were revoked. Its writeset is rejected until its node releases it. */
+    boolean isRevoked;
+
     long grantSeqno;
 
     /** When it came to hold a lock after holding none. */
     long firstGrantSeqno;
 
-    /** Whether its locks were revoked. Its writeset is rejected until its node releases it. */
-    boolean isRevoked;
+    /** The highest {@link QueuedRequest#rank} at which it has left a queue. */
+    long grantRank;
 
-    @Nullable
-    Lock awaitedLock;
-
-    /** The rest of the latest {@link LockCommand.Acquire}, after {@code awaitedLock}. */
-    List<Access> remainingLocks = List.of();
-
+    // Of the latest LockCommand.Acquire.
     long requestId;
     boolean isInstant;
+
+    @Nullable
+    QueuedRequest queuedRequest;
+
+    /** Its index in the {@link HolderRegistry}, which differs between nodes. */
+    int slot;
+
+    /** The granted locks. No element is ever overwritten, so a flush can encode the array while it grows. */
+    private Lock[] locks = NO_LOCKS;
+
+    /** The keyspace id and key hash of each lock, so that a release need not load the locks. */
+    private long[] tags = NO_TAGS;
+
+    private int lockCount;
+    private long keyBytes;
+    private boolean hasEscrows;
+    private boolean hasRanges;
 
     LockHolder(long transactionId, int memberId, OwnerIdentity identity) {
         this.transactionId = transactionId;
@@ -38,51 +56,91 @@ final class LockHolder {
         this.identity = identity;
     }
 
-    /** Returns whether it holds locks that a later attempt on another node may take over. */
-    boolean hasMovableLocks() {
-        return identity.isMovable() && !grantedLocks.isEmpty();
+    /** Copies what a flush stores of {@code original}, except for its request. */
+    LockHolder(LockHolder original) {
+        this(original.transactionId, original.memberId, original.identity);
+        isLatestAttempt = original.isLatestAttempt;
+        isRevoked = original.isRevoked;
+        grantSeqno = original.grantSeqno;
+        firstGrantSeqno = original.firstGrantSeqno;
+        grantRank = original.grantRank;
+        requestId = original.requestId;
+        isInstant = original.isInstant;
+        locks = original.locks;
+        lockCount = original.lockCount;
     }
 
-    /** Returns the first granted lock that matches {@code predicate}, or null. */
+    boolean hasLocks() {
+        return lockCount > 0;
+    }
+
+    /** Returns whether it holds locks that a later attempt on another node may take over. */
+    boolean hasMovableLocks() {
+        return identity.isMovable() && hasLocks();
+    }
+
+    boolean hasEscrows() {
+        return hasEscrows;
+    }
+
+    boolean hasRanges() {
+        return hasRanges;
+    }
+
+    int getLockCount() {
+        return lockCount;
+    }
+
+    long getKeyBytes() {
+        return keyBytes;
+    }
+
+    Lock getLock(int index) {
+        return locks[index];
+    }
+
+    int getKeyspaceId(int index) {
+        return (int) (tags[index] >> Integer.SIZE);
+    }
+
+    int getKeyHash(int index) {
+        return (int) tags[index];
+    }
+
+    /** Returns the granted locks in the order of their grants. Later changes do not affect the list. */
+    List<Lock> getLocks() {
+        return Arrays.asList(locks).subList(0, lockCount);
+    }
+
+    /** Returns the latest granted lock that matches {@code predicate}, or null. */
     @Nullable
-    Access findLock(Predicate<Access> predicate) {
-        for (Lock lock : grantedLocks) {
-            if (predicate.test(lock.access)) {
-                return lock.access;
+    Lock findLock(Predicate<Lock> predicate) {
+        for (int index = lockCount - 1; index >= 0; index--) {
+            if (predicate.test(locks[index])) {
+                return locks[index];
             }
         }
         return null;
     }
 
-    Iterable<Lock> getLocks() {
-        return awaitedLock == null ? grantedLocks : Iterables.concat(grantedLocks, List.of(awaitedLock));
-    }
-
-    void writeTo(BinaryWriter writer) {
-        identity.writeTo(writer.writeLong(transactionId).writeByte(memberId));
-        writer.writeVarint(grantSeqno)
-                .writeVarint(firstGrantSeqno)
-                .writeBoolean(isRevoked)
-                .writeVarint(requestId)
-                .writeBoolean(isInstant);
-        LockEntryFormat.writeLocks(writer, remainingLocks);
-        writer.writeList(grantedLocks, lock -> lock.writeTo(writer));
-        writer.writeBoolean(awaitedLock != null);
-        if (awaitedLock != null) {
-            awaitedLock.writeTo(writer);
+    void addLock(Lock lock) {
+        if (lockCount == locks.length) {
+            locks = Arrays.copyOf(locks, Math.max(INITIAL_CAPACITY, 2 * lockCount));
+            tags = Arrays.copyOf(tags, locks.length);
         }
+        locks[lockCount] = lock;
+        tags[lockCount++] = (long) lock.keyspaceId() << Integer.SIZE | Integer.toUnsignedLong(lock.keyHash());
+        keyBytes += lock.getKeyBytes();
+        hasEscrows |= lock.escrow() != null;
+        hasRanges |= lock.end() != null;
     }
 
-    static LockHolder readFrom(BinaryReader reader) {
-        var holder = new LockHolder(reader.readLong(), reader.readByte(), OwnerIdentity.readFrom(reader));
-        holder.grantSeqno = reader.readVarint();
-        holder.firstGrantSeqno = reader.readVarint();
-        holder.isRevoked = reader.readBoolean();
-        holder.requestId = reader.readVarint();
-        holder.isInstant = reader.readBoolean();
-        holder.remainingLocks = LockEntryFormat.readLocks(reader);
-        holder.grantedLocks.addAll(reader.readList(() -> Lock.readFrom(reader, holder)));
-        holder.awaitedLock = reader.readBoolean() ? Lock.readFrom(reader, holder) : null;
-        return holder;
+    void clearLocks() {
+        locks = NO_LOCKS;
+        tags = NO_TAGS;
+        lockCount = 0;
+        keyBytes = 0;
+        hasEscrows = false;
+        hasRanges = false;
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multiset;
@@ -7,13 +9,11 @@ import com.google.common.collect.SetMultimap;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.channel.ChannelRegistry;
@@ -26,13 +26,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +59,8 @@ public final class LockManager {
     private final HolderMonitor monitor;
     private final LockRequests requests;
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
-    private final SharedLockTable table =
-            new SharedLockTable(new LockTable(LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
+    private final SharedLockTable sharedTable = new SharedLockTable(createTable());
+    private final LockTableReader table = new LockTableReader(sharedTable);
     private final SingleStatementWaits statementWaits = new SingleStatementWaits(table);
 
     // What the table's writer has yet to tell this node's transactions.
@@ -84,22 +84,21 @@ public final class LockManager {
     }
 
     /**
-     * Returns false if another transaction holds or awaits a lock on one of {@code keys} or {@code otherAccesses}.
+     * Returns false if another transaction holds or awaits a lock on one of {@code keys} or {@code otherLocks}.
      * Otherwise, with {@code locksKeys}, it locks {@code keys} against the other transactions of this node.
      */
-    public boolean tryLockImplicitly(
-            LockOwner owner, List<Access> keys, List<Access> otherAccesses, boolean locksKeys) {
+    public boolean tryLockImplicitly(LockOwner owner, List<Lock> keys, List<Lock> otherLocks, boolean locksKeys) {
         if (owner.isCopy) {
             // The conversion of an implicit lock would take over the locks of the original.
             return true;
         }
-        for (Access access : otherAccesses) {
-            if (isBlocked(owner, access)) {
+        for (Lock lock : otherLocks) {
+            if (isBlocked(owner, lock)) {
                 return false;
             }
         }
-        List<Access> missingKeys = new ArrayList<>(keys.size());
-        for (Access key : keys) {
+        List<Lock> missingKeys = new ArrayList<>(keys.size());
+        for (Lock key : keys) {
             if (!isHeld(owner, key)) {
                 if (table.hasConflict(owner.id, key)) {
                     return false;
@@ -110,39 +109,39 @@ public final class LockManager {
         return missingKeys.isEmpty() || implicitLocks.tryLockKeys(owner, missingKeys, locksKeys);
     }
 
-    /** Returns those of {@code accesses} on which another transaction holds or awaits an explicit lock. */
-    public List<Access> listBlocked(LockOwner owner, List<Access> accesses) {
-        return accesses.stream().filter(access -> isBlocked(owner, access)).toList();
+    /** Returns those of {@code locks} on which another transaction holds or awaits an explicit lock. */
+    public List<Lock> listBlocked(LockOwner owner, List<Lock> locks) {
+        return locks.stream().filter(lock -> isBlocked(owner, lock)).toList();
     }
 
     /**
      * Returns whether the writes of {@code owner} may request {@code locks}. An import in small statements would otherwise
      * fill the table, and then lock whole indexes. The first locking statement of a transaction always may.
      */
-    public boolean hasRoomForWrites(LockOwner owner, List<Access> locks) {
+    public boolean hasRoomForWrites(LockOwner owner, List<Lock> locks) {
         return !owner.holdsPromisedLocks || hasRoomForOptionalLocks(owner, locks);
     }
 
     /** Like {@link #hasRoomForWrites}, without the exception for a first statement. */
-    public boolean hasRoomForOptionalLocks(LockOwner owner, List<Access> locks) {
+    public boolean hasRoomForOptionalLocks(LockOwner owner, List<Lock> locks) {
         return table.hasRoomForOptionalLocks(owner.id, locks);
     }
 
     /**
-     * If {@code accesses} exceed a request, returns those whose locks {@code owner} does not hold, and at least one. The
+     * If {@code locks} exceed a request, returns those whose locks {@code owner} does not hold, and at least one. The
      * others count as granted for {@code purpose}.
      */
-    public List<Access> omitHeld(LockOwner owner, List<Access> accesses, LockPurpose purpose) {
-        if (!owner.hasSentCommand || LockSets.fitsRequest(accesses)) {
-            return accesses;
+    public List<Lock> omitHeld(LockOwner owner, List<Lock> locks, LockPurpose purpose) {
+        if (!owner.hasSentCommand || LockSets.fitsRequest(locks)) {
+            return locks;
         }
         synchronized (this) {
-            List<Access> missing =
-                    accesses.stream().filter(access -> !isHeld(owner, access)).toList();
-            if (missing.size() < accesses.size()) {
+            List<Lock> missing =
+                    locks.stream().filter(lock -> !isHeld(owner, lock)).toList();
+            if (missing.size() < locks.size()) {
                 requests.recordGrant(owner, purpose);
             }
-            return missing.isEmpty() ? accesses.subList(0, 1) : missing;
+            return missing.isEmpty() ? locks.subList(0, 1) : missing;
         }
     }
 
@@ -151,16 +150,16 @@ public final class LockManager {
      * {@code owner} already holds them.
      */
     public @Nullable CompletableFuture<@Nullable Void> acquireLocks(
-            LockOwner owner, List<Access> locks, List<Access> keys, LockPurpose purpose, long timeoutNanos) {
+            LockOwner owner, List<Lock> locks, List<Lock> keys, LockPurpose purpose, long timeoutNanos) {
         return acquireLocks(owner, locks, keys, List.of(), purpose, timeoutNanos);
     }
 
     /** See {@link LockCommand.Acquire} for {@code provisionalLocks}. They stay if they do not fit in the request. */
     public @Nullable CompletableFuture<@Nullable Void> acquireLocks(
             LockOwner owner,
-            List<Access> locks,
-            List<Access> keys,
-            List<Access> provisionalLocks,
+            List<Lock> locks,
+            List<Lock> keys,
+            List<Lock> provisionalLocks,
             LockPurpose purpose,
             long timeoutNanos) {
         if (owner.isCopy
@@ -183,7 +182,7 @@ public final class LockManager {
             return failure;
         }
         boolean isInstant = purpose == LockPurpose.INSTANT;
-        List<Access> fittingLocks = provisionalLocks.isEmpty()
+        List<Lock> fittingLocks = provisionalLocks.isEmpty()
                         || LockSets.fitsRequest(Stream.concat(locks.stream(), provisionalLocks.stream())
                                 .toList())
                 ? provisionalLocks
@@ -202,7 +201,7 @@ public final class LockManager {
      *
      * @param isReplay whether the client has its answer already, so that only the commit waits for another holder
      */
-    public boolean tryOmitWait(LockOwner owner, List<Access> claims, List<Access> weakLocks, boolean isReplay) {
+    public boolean tryOmitWait(LockOwner owner, List<Lock> claims, List<Lock> weakLocks, boolean isReplay) {
         if (refusal != null || (!isReplay && weakLocks.stream().anyMatch(lock -> isBlocked(owner, lock)))) {
             return false;
         }
@@ -211,11 +210,10 @@ public final class LockManager {
                 return false;
             }
             boolean holdsClaim = false;
-            for (Access claim : claims) {
+            for (Lock claim : claims) {
                 if (isHeld(owner, claim)) {
                     holdsClaim = true;
-                } else if (claim.end() != null
-                        || !owner.weakLocks.containsLock(InsertLocks.createInsertLock(claim.key()))) {
+                } else if (claim.end() != null || !owner.weakLocks.containsLock(Lock.ofInsert(claim.key()))) {
                     return false;
                 }
             }
@@ -227,8 +225,8 @@ public final class LockManager {
     }
 
     /** Requests those of {@code locks} that {@code owner} lacks, without a wait. A copy does so after its takeover. */
-    public void requestWeakLocks(LockOwner owner, List<Access> locks) {
-        List<Access> missingLocks =
+    public void requestWeakLocks(LockOwner owner, List<Lock> locks) {
+        List<Lock> missingLocks =
                 locks.stream().filter(lock -> !isHeld(owner, lock)).toList();
         if (!missingLocks.isEmpty() || owner.hasUngrantedWeakLocks()) {
             synchronized (this) {
@@ -260,7 +258,7 @@ public final class LockManager {
     }
 
     /** Returns those of {@code locks} that {@code owner} lacks, whether or not a pending release takes effect. */
-    public List<Access> listNewLocks(LockOwner owner, List<Access> locks) {
+    public List<Lock> listNewLocks(LockOwner owner, List<Lock> locks) {
         return owner.hasSentCommand
                 ? locks.stream().filter(lock -> !table.isHeld(owner.id, lock)).toList()
                 : locks;
@@ -280,8 +278,8 @@ public final class LockManager {
     }
 
     /** Releases as many of {@code locks} as fit in a request. */
-    public CompletableFuture<@Nullable Void> releaseProvisionalLocks(LockOwner owner, List<Access> locks) {
-        List<Access> fittingLocks = LockSets.takeRequest(locks);
+    public CompletableFuture<@Nullable Void> releaseProvisionalLocks(LockOwner owner, List<Lock> locks) {
+        List<Lock> fittingLocks = LockSets.takeRequest(locks);
         return sendRequest(
                 owner,
                 List.of(),
@@ -291,11 +289,11 @@ public final class LockManager {
     }
 
     /** Releases those of {@code locks} that {@code owner} holds, explicitly or implicitly, without a wait. */
-    public void releaseUnusedLocks(LockOwner owner, List<Access> locks) {
+    public void releaseUnusedLocks(LockOwner owner, List<Lock> locks) {
         if (locks.isEmpty()) {
             return;
         }
-        Set<Access> releasedLocks = Set.copyOf(locks);
+        Set<Lock> releasedLocks = Set.copyOf(locks);
         boolean mayGetGrant = removeWeakLocks(owner, releasedLocks::contains);
         if (owner.isCopy) {
             return;
@@ -303,19 +301,18 @@ public final class LockManager {
         implicitLocks.releaseKeys(
                 owner,
                 locks.stream()
-                        .filter(lock -> lock.kind() == AccessKind.EXCLUSIVE)
+                        .filter(lock -> lock.mode().includes(RowLockMode.EXCLUSIVE))
                         .toList());
         if (!owner.hasSentCommand) {
             return;
         }
         if (table.hasHolder(
                 owner.id,
-                holder -> !holder.grantedLocks.isEmpty()
-                        && holder.findLock(lock -> !releasedLocks.contains(lock)) == null)) {
+                holder -> holder.hasLocks() && holder.findLock(lock -> !releasedLocks.contains(lock)) == null)) {
             // A move finds no holder without locks, which must not count as their loss.
             owner.holdsPromisedLocks = false;
         }
-        List<Access> heldLocks = locks.stream()
+        List<Lock> heldLocks = locks.stream()
                 .filter(lock -> mayGetGrant || table.isHeld(owner.id, lock))
                 .toList();
         while (!heldLocks.isEmpty()) {
@@ -325,7 +322,7 @@ public final class LockManager {
     }
 
     /** Returns whether a weak request of {@code owner} may be in flight or in a queue of the table. */
-    private boolean removeWeakLocks(LockOwner owner, Predicate<Access> isUnused) {
+    private boolean removeWeakLocks(LockOwner owner, Predicate<Lock> isUnused) {
         if (!owner.hasUngrantedWeakLocks()) {
             return false;
         }
@@ -339,26 +336,20 @@ public final class LockManager {
         return mayGetGrant;
     }
 
-    /** Releases the locks of {@code owner} in {@code keyspaceIds}, and its reservations of counters there, without a wait. */
+    /** Releases the locks of {@code owner} in {@code keyspaceIds} without a wait. */
     public void releaseKeyspaceLocks(LockOwner owner, Collection<Integer> keyspaceIds) {
-        List<Access> locks;
+        List<Lock> locks;
         synchronized (this) {
             locks = new ArrayList<>(owner.weakLocks.listLocks());
         }
-        locks.addAll(table.readTable(current -> Optional.ofNullable(current.findHolder(owner.id)).stream()
-                .flatMap(holder -> holder.grantedLocks.stream())
-                .map(lock -> lock.access)
-                .toList()));
-        locks.removeIf(lock -> !keyspaceIds.contains(Keys.getKeyspaceId(
-                ReservationLocks.isReservation(lock)
-                        ? ReservationLocks.extractCounterKey(lock).bytes()
-                        : lock.key())));
+        locks.addAll(table.listLocks(owner.id));
+        locks.removeIf(lock -> !keyspaceIds.contains(lock.keyspaceId()));
         releaseUnusedLocks(owner, locks);
     }
 
     /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */
     public CompletableFuture<@Nullable Void> requestAvailableLocks(
-            LockOwner owner, List<Access> locks, int maxCount, long sinceSeqno) {
+            LockOwner owner, List<Lock> locks, int maxCount, long sinceSeqno) {
         CompletableFuture<@Nullable Void> failure = findRefusal();
         if (failure != null) {
             return failure;
@@ -372,8 +363,8 @@ public final class LockManager {
     }
 
     /** Returns the locks that were refused. The table stops at the last one that it grants, so later ones were not. */
-    public List<Access> listDenied(LockOwner owner, List<Access> locks, int maxCount) {
-        List<Access> denied = new ArrayList<>();
+    public List<Lock> listDenied(LockOwner owner, List<Lock> locks, int maxCount) {
+        List<Lock> denied = new ArrayList<>();
         for (int index = 0; index < locks.size() && index - denied.size() < maxCount; index++) {
             if (!isHeld(owner, locks.get(index))) {
                 denied.add(locks.get(index));
@@ -383,21 +374,20 @@ public final class LockManager {
     }
 
     /** Returns the conflicting locks that other transactions hold on single keys of {@code range}. */
-    public List<Access> listKeyLocks(LockOwner owner, Access range) {
+    public List<Lock> listKeyLocks(LockOwner owner, Lock range) {
         return table.listKeyLocks(owner.id, range);
     }
 
-    /** Returns whether another transaction holds an explicit lock that conflicts with {@code access}. */
-    public boolean hasConflictingHolder(LockOwner owner, Access access) {
-        return table.hasConflictingHolder(owner.id, access);
+    /** Returns whether another transaction holds an explicit lock that conflicts with {@code lock}. */
+    public boolean hasConflictingHolder(LockOwner owner, Lock lock) {
+        return table.hasConflictingHolder(owner.id, lock);
     }
 
     /** Returns whether {@code owner} has a weak lock in {@code keyspaceId}, or an explicit one with no release pending. */
     public boolean holdsLockInKeyspace(LockOwner owner, int keyspaceId) {
         if (owner.hasUngrantedWeakLocks()) {
             synchronized (this) {
-                if (owner.weakLocks.listLocks().stream()
-                        .anyMatch(lock -> Keys.getKeyspaceId(lock.key()) == keyspaceId)) {
+                if (owner.weakLocks.listLocks().stream().anyMatch(lock -> lock.keyspaceId() == keyspaceId)) {
                     return true;
                 }
             }
@@ -405,9 +395,7 @@ public final class LockManager {
         return owner.hasSentCommand
                 && owner.pendingReleaseCount.get() == 0
                 && table.hasHolder(
-                        owner.id,
-                        holder -> holder.grantedLocks.reversed().stream()
-                                .anyMatch(lock -> Keys.getKeyspaceId(lock.access.key()) == keyspaceId));
+                        owner.id, holder -> holder.findLock(lock -> lock.keyspaceId() == keyspaceId) != null);
     }
 
     /** See {@link io.blipdb.replication.TransactionManager#getLockHolderIdsByKeyspace}. */
@@ -415,8 +403,7 @@ public final class LockManager {
         return table.readTable(current -> {
             SetMultimap<Integer, Long> holderIds = HashMultimap.create();
             for (LockHolder holder : current.getHolders()) {
-                holder.grantedLocks.forEach(
-                        lock -> holderIds.put(Keys.getKeyspaceId(lock.access.key()), holder.transactionId));
+                holder.getLocks().forEach(lock -> holderIds.put(lock.keyspaceId(), holder.transactionId));
             }
             return holderIds;
         });
@@ -432,53 +419,55 @@ public final class LockManager {
                 Long.MAX_VALUE);
     }
 
-    public boolean mayHaveLockInKeyspace(int keyspaceId) {
-        return table.mayHaveLockInKeyspace(keyspaceId);
+    public boolean mayHaveReservations() {
+        return sharedTable.mayHaveEscrow();
     }
 
     /** Returns whether {@code owner} holds explicit locks, but none of {@code locks}. */
-    public boolean holdsOnlyOtherLocks(LockOwner owner, List<Access> locks) {
+    public boolean holdsOnlyOtherLocks(LockOwner owner, List<Lock> locks) {
         return owner.hasSentCommand
-                && table.hasHolder(owner.id, holder -> !holder.grantedLocks.isEmpty())
+                && table.hasHolder(owner.id, LockHolder::hasLocks)
                 && locks.stream().noneMatch(lock -> isHeld(owner, lock));
     }
 
     /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
-    public List<Access> listInsertLocks(LockOwner owner, List<Access> reads) {
+    public List<Lock> listInsertLocks(LockOwner owner, List<Lock> reads) {
         return table.listInsertLocks(owner.id, reads);
     }
 
     /** Returns the locks with which other transactions may have changed an existing row of {@code reads}. */
-    public List<Access> listWriteLocks(LockOwner owner, List<Access> reads) {
+    public List<Lock> listWriteLocks(LockOwner owner, List<Lock> reads) {
         return table.listWriteLocks(owner.id, reads);
     }
 
-    /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link ReservationLocks}. */
+    /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link Escrow}. */
     public boolean hasReservations(byte[] counterKey) {
         return table.hasReservations(counterKey);
     }
 
     /** Returns the reservations of {@code counterKey} by all transactions. */
     public Multiset<RowKey> copyReservations(byte[] counterKey) {
-        return table.readTable(current -> current.getReservations().copyReservations(counterKey));
+        return table.copyReservations(counterKey);
     }
 
     /** Returns the reservation locks of other transactions, oldest first, up to {@code endLock} if that is granted. */
-    public List<Access> listOtherReservations(LockOwner owner, byte[] counterKey, @Nullable Access endLock) {
+    public List<Lock> listOtherReservations(LockOwner owner, byte[] counterKey, @Nullable Lock endLock) {
         return table.listOtherReservations(owner.id, counterKey, endLock);
     }
 
     /** Returns the lock with which {@code owner} holds {@code reservation}, perhaps since before a move, or null. */
-    public @Nullable Access findHeldReservation(LockOwner owner, Access reservation) {
+    public @Nullable Lock findHeldReservation(LockOwner owner, Lock reservation) {
         if (!owner.hasSentCommand || owner.pendingReleaseCount.get() > 0) {
             return null;
         }
-        return table.readTable(current -> Optional.ofNullable(current.findHolder(owner.id))
-                        .map(holder -> holder.findLock(lock -> ReservationLocks.isSameReservation(lock, reservation))))
+        Escrow escrow = requireNonNull(reservation.escrow());
+        return table.listLocks(owner.id).stream()
+                .filter(lock -> escrow.isSameDelta(lock.escrow()) && lock.containsKey(reservation.key()))
+                .findFirst()
                 .orElse(null);
     }
 
-    public Availability getAvailability(LockOwner owner, Access lock) {
+    public Availability getAvailability(LockOwner owner, Lock lock) {
         if (isHeld(owner, lock)) {
             return Availability.HELD;
         }
@@ -522,7 +511,7 @@ public final class LockManager {
     }
 
     public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
-        return table.readTable(current -> current.listWaits(maxCount, memberNames));
+        return table.readTable(current -> current.getRules().listWaits(maxCount, memberNames));
     }
 
     /** Precedes the end of a transaction without a writeset. Returns whether it has to {@link #releaseLocks}. */
@@ -568,7 +557,7 @@ public final class LockManager {
     public void applyEntry(Delivery.Message message, ConflictWindow window, ChannelRegistry channels) {
         LockOutbox.Entry entry = (LockOutbox.Entry) message.context();
         List<LockCommand> commands = entry == null ? LockEntryFormat.decodeEntry(message.payload()) : entry.commands;
-        table.applyCommands(
+        sharedTable.applyCommands(
                 rejectFencedRequests(commands, message.originId(), channels),
                 message.originId(),
                 message.seqno(),
@@ -601,20 +590,20 @@ public final class LockManager {
 
     /** Loads the locks of {@code writesets}, which the applier is about to certify, into the CPU cache. */
     public void prefetchCommits(List<Writeset> writesets) {
-        table.prefetchCommits(writesets);
+        sharedTable.prefetchCommits(writesets);
     }
 
     /** Returns an access for which {@code writeset} must be rejected, or null. */
     public @Nullable Access findLockedAccess(Writeset writeset) {
-        return table.findLockedAccess(writeset);
+        return sharedTable.findLockedAccess(writeset);
     }
 
     public void releaseCommitted(long transactionId, long seqno) {
-        table.releaseCommitted(transactionId, seqno);
+        sharedTable.releaseCommitted(transactionId, seqno);
     }
 
     public void applyView(List<Integer> memberIds, long seqno) {
-        table.retainMembers(memberIds, seqno);
+        sharedTable.retainMembers(memberIds, seqno);
     }
 
     /**
@@ -634,22 +623,28 @@ public final class LockManager {
         };
     }
 
-    /** Returns the state that belongs to the applier's position. */
-    public byte[] encodeTable() {
-        return table.readTable(LockTable::encode);
+    /** Returns the encoder, for any thread, of the state that belongs to the applier's position. */
+    public Supplier<byte[]> captureTable() {
+        return table.readTable(LockTableFormat::captureTable);
     }
 
     /** Replaces the table at a start or after a full copy. The open transactions lose their explicit locks. */
     public synchronized void installTable(byte[] encodedTable) {
-        table.replaceTable(LockTable.decode(encodedTable, LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
+        LockTable restored = createTable();
+        LockTableFormat.restoreTable(restored, encodedTable);
+        sharedTable.replaceTable(restored);
         requests.handleNewTable();
     }
 
     /** Starts the table with the holders of the preceding cluster version, under which this node had no transactions. */
     public void installHolders(List<ConvertedHolder> holders) {
-        var converted = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent);
-        holders.forEach(converted::addConvertedHolder);
-        table.replaceTable(converted);
+        LockTable converted = createTable();
+        ReleasedLockConversion.addHolders(converted, holders);
+        sharedTable.replaceTable(converted);
+    }
+
+    private LockTable createTable() {
+        return new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, this::collectEvent);
     }
 
     /** A tick releases what the commands of {@code entry} leave behind. */
@@ -722,13 +717,14 @@ public final class LockManager {
         for (LockHolder holder : current.getHolders()) {
             if (holder.memberId != memberId) {
                 if (monitor.hasExpired(holder.memberId)) {
-                    commands.add(new LockCommand.Expire(holder.transactionId, holder.grantSeqno));
+                    commands.add(new LockCommand.Revoke(
+                            holder.transactionId, holder.grantSeqno, LockCommand.Revoke.Scope.HOLDER));
                 }
             } else if (!requests.hasOwner(holder.transactionId)) {
                 // A routed session of the earlier process may still be moving.
                 if (!holder.hasMovableLocks() || takeoverTimer.hasExpired(0)) {
                     commands.add(new LockCommand.Release(holder.transactionId, 0));
-                } else if (holder.awaitedLock != null) {
+                } else if (holder.queuedRequest != null) {
                     commands.add(new LockCommand.CancelWait(holder.transactionId));
                 }
             }
@@ -736,15 +732,15 @@ public final class LockManager {
         return commands;
     }
 
-    private boolean isHeld(LockOwner owner, Access access) {
+    private boolean isHeld(LockOwner owner, Lock lock) {
         if (owner.isCopy) {
-            return table.isHeldByEarlierAttempt(owner.identity, access);
+            return table.isHeldByEarlierAttempt(owner.identity, lock);
         }
-        return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && table.isHeld(owner.id, access);
+        return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && table.isHeld(owner.id, lock);
     }
 
-    private boolean isBlocked(LockOwner owner, Access access) {
-        return table.hasConflict(owner.id, access) && !isHeld(owner, access);
+    private boolean isBlocked(LockOwner owner, Lock lock) {
+        return table.hasConflict(owner.id, lock) && !isHeld(owner, lock);
     }
 
     private @Nullable CompletableFuture<@Nullable Void> findRefusal() {
@@ -766,7 +762,7 @@ public final class LockManager {
     /** The request follows the conversion of the implicit locks on {@code keys}. */
     private CompletableFuture<@Nullable Void> sendRequest(
             LockOwner owner,
-            List<Access> keys,
+            List<Lock> keys,
             LongFunction<LockCommand.Request> requestFactory,
             LockPurpose purpose,
             long timeoutNanos) {
@@ -799,7 +795,7 @@ public final class LockManager {
 
     private void collectEvent(int holderMemberId, LockEvent event) {
         if (event instanceof LockEvent.Queued queued && !queued.isInstant()) {
-            contention.recordConflict(queued.lock().getContentionKey());
+            contention.recordConflict(queued.lock().toAccess().getContentionKey());
         }
         if (holderMemberId == memberId) {
             events.add(event);

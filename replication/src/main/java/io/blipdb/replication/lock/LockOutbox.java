@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import io.blipdb.group.Group;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.metrics.Stage;
 import io.blipdb.replication.metrics.TimedBroadcast;
 import java.util.ArrayDeque;
@@ -150,7 +149,7 @@ public final class LockOutbox {
         for (int index = 0; index < commands.size(); index++) {
             long commandBytes = 0;
             LockCommand command = commands.get(index);
-            for (Access lock : Iterables.concat(command.locks(), command.provisionalLocks())) {
+            for (Lock lock : Iterables.concat(command.locks(), command.releasedLocks())) {
                 commandBytes += lock.getWeightBytes();
             }
             if (index - startIndex == MAX_COMMANDS_PER_ENTRY

@@ -1,7 +1,6 @@
 package io.blipdb.replication.lock;
 
 import io.blipdb.replication.TransactionException;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +64,7 @@ public final class LockOwner {
     volatile boolean isCopy;
     volatile boolean holdsPromisedLocks;
     volatile @Nullable TransactionException lockLoss;
-    volatile @Nullable Access markerWait;
+    volatile @Nullable Lock tableWait;
 
     public LockOwner(long id, Executor executor) {
         this.id = id;
@@ -130,8 +129,8 @@ public final class LockOwner {
     }
 
     /** Returns the lock that waits for the table lock which has ended its latest request, or null. */
-    public @Nullable Access findMarkerWait() {
-        return markerWait;
+    public @Nullable Lock findTableWait() {
+        return tableWait;
     }
 
     /** Returns the failure of a transaction from which such a lock was taken, or null. */

@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,55 +10,61 @@ import java.util.List;
  */
 final class LockPrefetcher {
     /** The further locks of a large transaction would leave the cache before their use. */
-    private static final int MAX_LOCKS_PER_TRANSACTION = 8;
+    private static final int MAX_LOCKS_PER_TRANSACTION = 16;
 
     private final List<LockHolder> holders = new ArrayList<>();
-    private final List<Lock> locks = new ArrayList<>();
 
     /** Java has no prefetch, and the compiler removes a load whose result is not stored. */
     @SuppressWarnings("UnusedVariable")
-    private int checksum;
+    private long checksum;
 
-    void prefetchCommits(LockTable table, List<Writeset> writesets) {
+    void prefetchCommits(LockRules table, List<Writeset> writesets) {
         for (int index = 0; index < writesets.size(); index++) {
-            LockHolder holder = table.findHolder(writesets.get(index).transactionId());
-            if (holder != null) {
-                holders.add(holder);
-            }
+            addHolder(table, writesets.get(index).transactionId());
         }
-        int sum = 0;
-        for (int index = 0; index < holders.size(); index++) {
-            sum += holders.get(index).grantedLocks.size();
-        }
+        long sum = prefetchHolders();
+        KeyLocks keys = table.granted().getKeyLocks();
         for (int index = 0; index < holders.size(); index++) {
             LockHolder holder = holders.get(index);
-            sum += table.findLatestAttempt(holder.identity) == null ? 0 : 1;
-            int lockCount = Math.min(holder.grantedLocks.size(), MAX_LOCKS_PER_TRANSACTION);
-            for (int lockIndex = 0; lockIndex < lockCount; lockIndex++) {
-                locks.add(holder.grantedLocks.get(lockIndex));
+            sum += table.holders().findLatestAttempt(holder.identity) == null ? 0 : 1;
+            for (int lockIndex = Math.min(holder.getLockCount(), MAX_LOCKS_PER_TRANSACTION); lockIndex > 0; ) {
+                sum += keys.prefetchBucket(holder.getKeyHash(--lockIndex));
             }
-        }
-        for (int index = 0; index < locks.size(); index++) {
-            Lock lock = locks.get(index);
-            sum += table.getQueues().prefetchBucket(lock.bucketIndex) + lock.access.key().length;
         }
         checksum = sum;
         holders.clear();
-        locks.clear();
     }
 
-    void prefetchRequests(LockTable table, List<LockCommand> commands) {
-        int sum = 0;
+    void prefetchRequests(LockRules table, List<LockCommand> commands) {
+        long sum = 0;
+        KeyLocks keys = table.granted().getKeyLocks();
         for (int index = 0; index < commands.size(); index++) {
             if (commands.get(index) instanceof LockCommand.Acquire request) {
-                sum += table.findHolder(request.transactionId()) == null ? 0 : 1;
-                sum += table.findLatestAttempt(request.identity()) == null ? 0 : 1;
-                List<Access> keys = request.locks();
-                for (int keyIndex = 0; keyIndex < Math.min(keys.size(), MAX_LOCKS_PER_TRANSACTION); keyIndex++) {
-                    sum += table.getQueues().prefetchKey(keys.get(keyIndex).key());
+                addHolder(table, request.transactionId());
+                sum += table.holders().findLatestAttempt(request.identity()) == null ? 0 : 1;
+                List<Lock> locks = request.locks();
+                for (int lockIndex = Math.min(locks.size(), MAX_LOCKS_PER_TRANSACTION); lockIndex > 0; ) {
+                    sum += keys.prefetchBucket(locks.get(--lockIndex).keyHash());
                 }
             }
         }
-        checksum = sum;
+        checksum = sum + prefetchHolders();
+        holders.clear();
+    }
+
+    private void addHolder(LockRules table, long transactionId) {
+        LockHolder holder = table.holders().findHolder(transactionId);
+        if (holder != null) {
+            holders.add(holder);
+        }
+    }
+
+    private long prefetchHolders() {
+        long sum = 0;
+        for (int index = 0; index < holders.size(); index++) {
+            LockHolder holder = holders.get(index);
+            sum += holder.identity.ownerId() + (holder.hasLocks() ? holder.getKeyHash(0) : 0);
+        }
+        return sum;
     }
 }

@@ -2,10 +2,8 @@ package io.blipdb.replication.lock;
 
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.lock.LockOwner.Wait;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
@@ -88,7 +86,7 @@ final class LockRequests {
     }
 
     /** Makes locks explicit that the transaction already has on this node. It is not told whether that succeeds. */
-    void publishLocks(LockOwner owner, List<Access> locks) {
+    void publishLocks(LockOwner owner, List<Lock> locks) {
         if (!owner.isEnded) {
             owner.updateLockNanos = null;
             sendCommand(
@@ -104,7 +102,7 @@ final class LockRequests {
         }
         LockOutbox.WeakRequest earlier = withdrawWeakRequest(owner);
         long requestId = ++lastRequestId;
-        List<Access> locks =
+        List<Lock> locks =
                 repeatsRequests ? owner.weakLocks.assignAllLocks(requestId) : owner.weakLocks.assignNewLocks(requestId);
         if (!locks.isEmpty()) {
             var request = new LockCommand.Acquire(owner.id, requestId, owner.identity, false, locks);
@@ -129,7 +127,7 @@ final class LockRequests {
     }
 
     /** Forgets the ungranted weak locks that match {@code isUnused}. A request in flight may still get them. */
-    void removeWeakLocks(LockOwner owner, Predicate<Access> isUnused) {
+    void removeWeakLocks(LockOwner owner, Predicate<Lock> isUnused) {
         if (owner.weakLocks.removeLocks(isUnused) && withdrawWeakRequest(owner) != null) {
             requestWeakLocks(owner, false);
         }
@@ -205,7 +203,7 @@ final class LockRequests {
                 answerRequest(owner, answer.requestId(), answer.isGranted() ? null : createLockLostException(null));
             case LockEvent.Deadlocked deadlock -> {
                 counters.increment(Counter.DEADLOCKS);
-                int keyspaceId = Keys.getKeyspaceId(deadlock.lock().key());
+                int keyspaceId = deadlock.lock().keyspaceId();
                 answerRequest(
                         owner,
                         deadlock.requestId(),
@@ -230,7 +228,7 @@ final class LockRequests {
             case LockEvent.TableLocked refusal -> {
                 Wait wait = owner.wait;
                 if (wait != null && wait.requestId == refusal.requestId()) {
-                    owner.markerWait = refusal.markerWait();
+                    owner.tableWait = refusal.tableWait();
                     answerRequest(owner, refusal.requestId(), null);
                 }
             }
@@ -325,7 +323,7 @@ final class LockRequests {
     }
 
     /** A transaction whose client was promised nothing asks again. */
-    private void handleLockLoss(LockOwner owner, @Nullable Access awaitedLock) {
+    private void handleLockLoss(LockOwner owner, @Nullable Lock awaitedLock) {
         counters.increment(Counter.REVOKED_LOCK_HOLDERS);
         if (!owner.holdsPromisedLocks) {
             sendCommand(owner, new LockCommand.Release(owner.id, 0));
@@ -363,7 +361,7 @@ final class LockRequests {
         wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.isSingleStatement();
         wait.isAnswered = false;
         wait.failure = null;
-        owner.markerWait = null;
+        owner.tableWait = null;
         sendCommand(owner, request);
     }
 
@@ -375,7 +373,7 @@ final class LockRequests {
             return request;
         }
         withdrawWeakRequest(owner);
-        Set<Access> locks = new LinkedHashSet<>(owner.weakLocks.assignAllLocks(request.requestId()));
+        Set<Lock> locks = new LinkedHashSet<>(owner.weakLocks.assignAllLocks(request.requestId()));
         locks.addAll(request.locks());
         return new LockCommand.Acquire(
                 owner.id,
@@ -383,7 +381,7 @@ final class LockRequests {
                 acquisition.identity(),
                 acquisition.isInstant(),
                 List.copyOf(locks),
-                request.provisionalLocks());
+                request.releasedLocks());
     }
 
     private void sendCommand(LockOwner owner, LockCommand command) {
@@ -418,10 +416,10 @@ final class LockRequests {
         }
     }
 
-    private static TransactionException createLockLostException(@Nullable Access lock) {
+    private static TransactionException createLockLostException(@Nullable Lock lock) {
         return new TransactionException(
                 Reason.LOCK_LOST,
                 "A row lock of the transaction was lost while its node or router was unreachable",
-                lock == null ? TransactionException.UNKNOWN_KEYSPACE_ID : Keys.getKeyspaceId(lock.key()));
+                lock == null ? TransactionException.UNKNOWN_KEYSPACE_ID : lock.keyspaceId());
     }
 }

@@ -1,5 +1,8 @@
 package io.blipdb.replication.lock;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
@@ -8,45 +11,48 @@ import io.blipdb.replication.certification.AccessKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Reduces accesses to the locks that protect them. */
+/** Reduces locks to those of one request. */
 public final class LockSets {
     /** Bounds the size of a request, and the memory that it takes on every node. */
     public static final int MAX_LOCK_COUNT = 10_000;
 
     static final long MAX_WEIGHT_BYTES = 4 << 20;
 
-    private static final Comparator<Access> WIDEST_FIRST = Comparator.comparing(Access::key, Arrays::compareUnsigned)
-            .thenComparing(
-                    Access::end,
-                    Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
-            .thenComparing(RowLockMode::of, Comparator.reverseOrder())
-            .thenComparing(InsertLocks::isInsertLock);
-
     private LockSets() {}
 
+    /** Returns the locks that protect {@code accesses}. An uncertified write needs none. */
+    public static List<Lock> toLocks(List<Access> accesses) {
+        List<Lock> locks = new ArrayList<>(accesses.size());
+        for (Access access : accesses) {
+            if (access.kind() != AccessKind.UNCERTIFIED_WRITE) {
+                locks.add(Lock.of(access));
+            }
+        }
+        return locks;
+    }
+
     /**
-     * Returns locks that cover {@code accesses}, in key order, so that two requests cannot deadlock each other. Beyond
+     * Returns locks that cover {@code neededLocks}, in key order, so that two requests cannot deadlock each other. Beyond
      * the limits of a request there is one range for each keyspace, which is all of it if the bounds are too long.
      */
-    public static List<Access> coverAccesses(Collection<Access> accesses) {
-        List<Access> locks = new ArrayList<>();
-        for (Access access : sortLocks(accesses)) {
-            if (access.kind() != AccessKind.UNCERTIFIED_WRITE
-                    && (locks.isEmpty() || !covers(locks.getLast(), access))) {
-                locks.add(toLock(access));
+    public static List<Lock> coverLocks(Collection<Lock> neededLocks) {
+        List<Lock> locks = new ArrayList<>(neededLocks.size());
+        for (Lock lock : sortLocks(neededLocks)) {
+            if (locks.isEmpty() || !locks.getLast().covers(lock)) {
+                locks.add(lock);
             }
         }
         if (fitsRequest(locks)) {
             return locks;
         }
-        List<Access> ranges = coverByRanges(locks);
+        List<Lock> ranges = coverByRanges(locks, UnaryOperator.identity());
         return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
     }
 
@@ -55,7 +61,7 @@ public final class LockSets {
         Set<RowKey> counterKeys = writes.stream()
                 .filter(write -> write.kind() == AccessKind.DELTA)
                 .map(write -> new RowKey(write.key()))
-                .collect(Collectors.toSet());
+                .collect(toSet());
         return accesses.stream()
                 .filter(access -> !access.kind().isColumnRead()
                         || access.end() != null
@@ -63,32 +69,39 @@ public final class LockSets {
                 .toList();
     }
 
-    /** Returns the lock of LOCK TABLES or DDL on a range. Its empty column mask tells it from that of a scan. */
-    public static Access createTableLock(AccessKind kind, byte[] from, byte[] to) {
-        return new Access(kind, from, to, 0);
-    }
-
-    static boolean isTableLock(Access lock) {
-        return lock.end() != null && lock.columnMask() == 0;
-    }
-
-    private static Access toLock(Access access) {
-        if (access.kind() == AccessKind.WRITE && access.end() != null) {
-            return createTableLock(AccessKind.EXCLUSIVE, access.key(), access.getExclusiveEnd());
+    /** Returns those of {@code writeLocks} whose keys have no lock in {@code insertLocks}, followed by those locks. */
+    public static List<Lock> addInserts(List<Lock> writeLocks, List<Lock> insertLocks) {
+        if (insertLocks.isEmpty()) {
+            return writeLocks;
         }
-        return InsertLocks.isInsertLock(access) || isTableLock(access)
-                ? access
-                : RowLockMode.of(access).createLock(access.key(), access.end());
+        Set<RowKey> insertedKeys =
+                insertLocks.stream().map(lock -> new RowKey(lock.key())).collect(toSet());
+        return Stream.concat(
+                        writeLocks.stream().filter(lock -> !insertedKeys.contains(new RowKey(lock.key()))),
+                        insertLocks.stream())
+                .toList();
     }
 
-    static List<Access> sortLocks(Collection<Access> locks) {
-        List<Access> sorted = new ArrayList<>(locks);
-        sorted.sort(WIDEST_FIRST);
-        return sorted;
+    /**
+     * Returns {@code request} with as many of {@code references} as fit. They precede its first insert lock, or else all
+     * its locks, since the holder of a parent lock may go on to lock the children.
+     */
+    public static List<Lock> addReferences(List<Lock> request, List<Lock> references) {
+        if (references.isEmpty()) {
+            return request;
+        }
+        List<Lock> sorted = sortLocks(references);
+        List<Lock> locks = new ArrayList<>(request);
+        locks.addAll(sorted);
+        int fittingCount = Math.max(0, countFittingLocks(locks) - request.size());
+        locks.subList(request.size(), locks.size()).clear();
+        int insertIndex = Iterables.indexOf(request, lock -> lock.flag() == LockFlag.INSERTED);
+        locks.addAll(Math.max(0, insertIndex), sorted.subList(0, fittingCount));
+        return locks;
     }
 
     /** Returns as many of the first {@code locks} as fit in a request, and fails if the first alone does not. */
-    public static List<Access> takeRequest(List<Access> locks) {
+    public static List<Lock> takeRequest(List<Lock> locks) {
         int lockCount = countFittingLocks(locks);
         if (lockCount == 0 && !locks.isEmpty()) {
             throw new TransactionException(
@@ -99,12 +112,12 @@ public final class LockSets {
         return List.copyOf(locks.subList(0, lockCount));
     }
 
-    static boolean fitsRequest(List<Access> locks) {
+    static boolean fitsRequest(List<Lock> locks) {
         return countFittingLocks(locks) == locks.size();
     }
 
     /** Returns how many of the first {@code locks} fit in a request. */
-    public static int countFittingLocks(List<Access> locks) {
+    public static int countFittingLocks(List<Lock> locks) {
         int maxCount = Math.min(locks.size(), MAX_LOCK_COUNT);
         long weightBytes = 0;
         for (int index = 0; index < maxCount; index++) {
@@ -117,43 +130,40 @@ public final class LockSets {
     }
 
     /** Returns a lock on the whole of each keyspace that {@code locks} use. */
-    static List<Access> coverKeyspaces(List<Access> locks) {
-        return coverByRanges(locks).stream()
-                .map(range -> {
-                    int keyspaceId = Keys.getKeyspaceId(range.key());
-                    return RowLockMode.of(range)
-                            .createLock(Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId));
-                })
+    static List<Lock> coverKeyspaces(List<Lock> locks) {
+        return coverByRanges(
+                locks,
+                lock -> Lock.ofRange(
+                        Keys.getKeyspaceStart(lock.keyspaceId()), Keys.getKeyspaceEnd(lock.keyspaceId()), lock.mode()));
+    }
+
+    /** Table locks and escrows have no coarser form, and follow the ranges unchanged. */
+    private static List<Lock> coverByRanges(List<Lock> locks, UnaryOperator<Lock> widener) {
+        Map<Integer, Lock> ranges = new LinkedHashMap<>();
+        List<Lock> keptLocks = new ArrayList<>();
+        for (Lock lock : locks) {
+            if (lock.resource() == Lock.Resource.TABLE || lock.isTableLock() || lock.escrow() != null) {
+                keptLocks.add(lock);
+            } else {
+                ranges.merge(lock.keyspaceId(), lock, LockSets::coverPair);
+            }
+        }
+        return Stream.concat(ranges.values().stream().map(widener), keptLocks.stream())
                 .toList();
     }
 
-    /** {@code access} does not start before {@code lock}. */
-    static boolean covers(Access lock, Access access) {
-        byte[] end = lock.end();
-        byte[] accessEnd = access.end();
-        boolean contains = end == null
-                ? accessEnd == null && Arrays.equals(lock.key(), access.key())
-                : accessEnd == null
-                        ? Arrays.compareUnsigned(access.key(), end) < 0
-                        : Arrays.compareUnsigned(accessEnd, end) <= 0;
-        return contains
-                && RowLockMode.of(lock).includes(RowLockMode.of(access))
-                && (!PreemptibleLocks.isPreemptible(lock) || PreemptibleLocks.isPreemptible(access))
-                && (InsertLocks.isInsertLock(lock) || !InsertLocks.isInsertLock(access));
+    private static Lock coverPair(Lock first, Lock second) {
+        Access range = first.toAccess().extendTo(second.toAccess(), AccessKind.EXCLUSIVE);
+        RowLockMode mode = Arrays.stream(RowLockMode.values())
+                .filter(candidate -> candidate.includes(first.mode()) && candidate.includes(second.mode()))
+                .findFirst()
+                .orElseThrow();
+        return Lock.ofRange(range.key(), range.end(), mode);
     }
 
-    private static List<Access> coverByRanges(List<Access> locks) {
-        Map<Integer, Access> ranges = new LinkedHashMap<>();
-        for (Access lock : locks) {
-            ranges.merge(Keys.getKeyspaceId(lock.key()), lock, LockSets::coverPair);
-        }
-        return List.copyOf(ranges.values());
-    }
-
-    private static Access coverPair(Access first, Access second) {
-        Access range = first.extendTo(second, first.kind() == second.kind() ? first.kind() : AccessKind.EXCLUSIVE);
-        return ReferenceLocks.isParentLock(first) || ReferenceLocks.isParentLock(second)
-                ? ReferenceLocks.createParentLock(range)
-                : range;
+    private static List<Lock> sortLocks(Collection<Lock> locks) {
+        List<Lock> sorted = new ArrayList<>(locks);
+        sorted.sort(Lock.KEY_ORDER);
+        return sorted;
     }
 }

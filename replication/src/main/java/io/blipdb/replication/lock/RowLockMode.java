@@ -1,35 +1,39 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.ColumnMask;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import org.jspecify.annotations.Nullable;
 
-/** The mode of the lock that protects an access, from the weakest to the strongest. */
-enum RowLockMode {
-    /** See {@link ReferenceLocks}. Like {@link #PARENT}, it is identified by a column mask without EXISTENCE. */
-    REFERENCE(AccessKind.REFERENCE),
-    SHARED(AccessKind.SHARED),
-    /** Held by guarded deltas, which commute with each other but would fail a concurrent SHARED or EXCLUSIVE holder. */
-    INCREMENT(AccessKind.DELTA),
-    EXCLUSIVE(AccessKind.EXCLUSIVE),
-    /** Like EXCLUSIVE, and it also excludes REFERENCE. An exclusive table lock has this mode too. */
-    PARENT(AccessKind.EXCLUSIVE);
+/**
+ * The mode of a {@link Lock}, from the weakest to the strongest. The declaration order is part of the log's format. Two
+ * transactions can hold overlapping locks where the matrix has a 1.
+ */
+public enum RowLockMode {
+    // The bits, from the left: REFERENCE, SHARED, INCREMENT, EXCLUSIVE, PARENT.
 
+    /** Held on a foreign key parent by the writer of a child row. */
+    REFERENCE(0b11110, AccessKind.REFERENCE),
+    SHARED(0b11000, AccessKind.SHARED),
+    /** Held by guarded deltas, which commute with each other. */
+    INCREMENT(0b10100, AccessKind.DELTA),
+    EXCLUSIVE(0b10000, AccessKind.EXCLUSIVE),
+    /** Also excludes the writers of children. An exclusive table lock has this mode. */
+    PARENT(0b00000, AccessKind.EXCLUSIVE);
+
+    private static final int LEFTMOST_BIT = 0b10000;
+
+    private final int compatibleModes;
     private final AccessKind kind;
 
-    RowLockMode(AccessKind kind) {
+    RowLockMode(int compatibleModes, AccessKind kind) {
+        this.compatibleModes = compatibleModes;
         this.kind = kind;
     }
 
-    static RowLockMode of(Access access) {
-        return switch (access.kind()) {
-            case READ, SNAPSHOT_READ, SHARED -> SHARED;
-            case REFERENCE -> access.columnMask() == ~ColumnMask.EXISTENCE ? REFERENCE : SHARED;
+    /** Returns the mode that keeps an access of {@code kind} from failing certification. */
+    public static RowLockMode of(AccessKind kind) {
+        return switch (kind) {
+            case READ, SNAPSHOT_READ, SHARED, REFERENCE -> SHARED;
             case DELTA -> INCREMENT;
-            case EXCLUSIVE ->
-                access.columnMask() == ~ColumnMask.EXISTENCE || LockSets.isTableLock(access) ? PARENT : EXCLUSIVE;
-            case WRITE, UNCERTIFIED_WRITE -> EXCLUSIVE;
+            case EXCLUSIVE, WRITE, UNCERTIFIED_WRITE -> EXCLUSIVE;
         };
     }
 
@@ -37,18 +41,12 @@ enum RowLockMode {
         return kind;
     }
 
-    Access createLock(byte[] key, byte @Nullable [] end) {
-        return new Access(kind, key, end, this == REFERENCE || this == PARENT ? ~ColumnMask.EXISTENCE : ColumnMask.ALL);
-    }
-
     boolean isCompatibleWith(RowLockMode other) {
-        if (this == PARENT || other == PARENT) {
-            return false;
-        }
-        return this == REFERENCE || other == REFERENCE || (this == other && this != EXCLUSIVE);
+        return (compatibleModes & (LEFTMOST_BIT >> other.ordinal())) != 0;
     }
 
+    /** Returns whether this mode excludes all that {@code other} does. */
     boolean includes(RowLockMode other) {
-        return this == other || this == PARENT || other == REFERENCE || (this == EXCLUSIVE && other != PARENT);
+        return (compatibleModes & ~other.compatibleModes) == 0;
     }
 }

@@ -18,10 +18,10 @@ final class SingleStatementWaits {
 
     private record Wait(List<Long> transactionIds, long deadlineNanos, Waiter waiter) {}
 
-    private final SharedLockTable table;
+    private final LockTableReader table;
     private final List<Wait> waits = new ArrayList<>();
 
-    SingleStatementWaits(SharedLockTable table) {
+    SingleStatementWaits(LockTableReader table) {
         this.table = table;
     }
 

@@ -1,7 +1,6 @@
 package io.blipdb.replication.lock;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.replication.certification.Access;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,7 @@ final class WeakLocks {
     private static final long NOT_REQUESTED = 0;
 
     /** In the order of their statements, each with the latest request for it. */
-    private final Map<Access, Long> requestIdsByLock = new LinkedHashMap<>(4);
+    private final Map<Lock, Long> requestIdsByLock = new LinkedHashMap<>(4);
 
     private long weightBytes;
 
@@ -36,24 +35,24 @@ final class WeakLocks {
         return isBlocked;
     }
 
-    boolean containsLock(Access lock) {
+    boolean containsLock(Lock lock) {
         return requestIdsByLock.containsKey(lock);
     }
 
-    List<Access> listLocks() {
+    List<Lock> listLocks() {
         return List.copyOf(requestIdsByLock.keySet());
     }
 
-    boolean hasRoom(List<Access> locks) {
+    boolean hasRoom(List<Lock> locks) {
         long totalBytes = weightBytes;
-        for (Access lock : locks) {
+        for (Lock lock : locks) {
             totalBytes += lock.getWeightBytes();
         }
         return totalBytes <= MAX_WEIGHT_BYTES;
     }
 
-    void addLocks(List<Access> locks) {
-        for (Access lock : locks) {
+    void addLocks(List<Lock> locks) {
+        for (Lock lock : locks) {
             if (requestIdsByLock.putIfAbsent(lock, NOT_REQUESTED) == null) {
                 weightBytes += lock.getWeightBytes();
                 isEmpty = false;
@@ -67,14 +66,14 @@ final class WeakLocks {
     }
 
     /** Assigns all locks to the request {@code requestId}, and returns them. */
-    List<Access> assignAllLocks(long requestId) {
+    List<Lock> assignAllLocks(long requestId) {
         requestIdsByLock.replaceAll((_, _) -> NOT_REQUESTED);
         isBlocked = false;
         return assignNewLocks(requestId);
     }
 
     /** Assigns the locks without a request to {@code requestId}, and returns all locks of that request. */
-    List<Access> assignNewLocks(long requestId) {
+    List<Lock> assignNewLocks(long requestId) {
         requestIdsByLock.replaceAll((_, id) -> id == NOT_REQUESTED ? requestId : id);
         return requestIdsByLock.entrySet().stream()
                 .filter(entry -> entry.getValue() == requestId)
@@ -98,11 +97,11 @@ final class WeakLocks {
 
     /** Returns whether there was a lock that matches {@code predicate}. */
     @CanIgnoreReturnValue
-    boolean removeLocks(Predicate<Access> predicate) {
+    boolean removeLocks(Predicate<Lock> predicate) {
         return removeEntries(entry -> predicate.test(entry.getKey()));
     }
 
-    private boolean removeEntries(Predicate<Map.Entry<Access, Long>> predicate) {
+    private boolean removeEntries(Predicate<Map.Entry<Lock, Long>> predicate) {
         if (isEmpty || !requestIdsByLock.entrySet().removeIf(predicate)) {
             return false;
         }

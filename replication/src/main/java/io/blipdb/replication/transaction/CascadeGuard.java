@@ -6,6 +6,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
+import io.blipdb.replication.lock.Lock;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -25,12 +26,12 @@ final class CascadeGuard {
     private boolean hasUncertifiedRead;
 
     /** Records the exclusive {@code lock} of a possible parent, which does not exclude reference locks. */
-    void recordParent(Access lock) {
+    void recordParent(Lock lock) {
         parentDeletions.add(createParentDeletion(lock));
     }
 
     /** Returns an access that conflicts with the committed reference of each child of the rows of {@code lock}. */
-    static Access createParentDeletion(Access lock) {
+    static Access createParentDeletion(Lock lock) {
         return new Access(AccessKind.WRITE, lock.key(), lock.end(), ColumnMask.EXISTENCE);
     }
 

@@ -1,23 +1,23 @@
 package io.blipdb.replication.transaction;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
-import io.blipdb.replication.lock.InsertLocks;
+import io.blipdb.replication.lock.Escrow;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
-import io.blipdb.replication.lock.ReservationLocks;
+import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.transaction.TransactionSnapshot.Step;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,22 +30,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ReservationLocks} of one transaction. A delta is answered only if it and the earlier reservations of its counter
+ * The {@link Escrow} locks of one transaction. A delta is answered only if it and the earlier reservations of its counter
  * can commit in any order. The increment lock that it takes with its reservation keeps all other writes from the row.
  */
 final class CounterReservations {
     /** The reservation {@code lock} for the last step of {@code delta}, which is the write at {@code writeIndex}. */
-    record Claim(GuardedDelta delta, int writeIndex, Access lock) {}
+    record Claim(GuardedDelta delta, int writeIndex, Lock lock) {}
 
     private final TransactionServices services;
     private final LockManager manager;
     private final DeltaEvaluator evaluator;
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
-    private final Map<Access, Integer> writeIndexesByLock = new LinkedHashMap<>();
+    private final Map<Lock, Integer> writeIndexesByLock = new LinkedHashMap<>();
 
     /** The reservations whose deltas were rolled back. The next execution of their statement may use them again. */
-    private final Set<Access> unusedLocks = new LinkedHashSet<>();
+    private final Set<Lock> unusedLocks = new LinkedHashSet<>();
 
     CounterReservations(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
         this.services = services;
@@ -73,7 +73,8 @@ final class CounterReservations {
                 : new Claim(
                         delta,
                         writeIndex,
-                        ReservationLocks.createLock(delta.key(), owner.getId(), writeIndex, reservation));
+                        Lock.ofKey(delta.key(), RowLockMode.INCREMENT)
+                                .withEscrow(new Escrow(owner.getId(), writeIndex, new RowKey(reservation))));
     }
 
     boolean hasRoom(Claim claim) {
@@ -83,7 +84,7 @@ final class CounterReservations {
     /** Runs {@code nextStep} once {@code claim} is reserved, or throws {@code restart} if its guard has become false. */
     CompletableFuture<@Nullable Void> reserveDelta(
             Claim claim, Supplier<RestartStatementException> restart, Step nextStep) {
-        Access heldLock = manager.findHeldReservation(settings.getLockOwner(), claim.lock());
+        Lock heldLock = manager.findHeldReservation(settings.getLockOwner(), claim.lock());
         var attempt = new Attempt(
                 heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock), restart, nextStep);
         if ((heldLock != null || settings.getLockOwner().isCopy()) && settings.ignoresOpenInserts()) {
@@ -116,7 +117,7 @@ final class CounterReservations {
     void releaseUnusedLocks() {
         if (!unusedLocks.isEmpty() && !settings.ignoresOpenInserts()) {
             LockOwner owner = settings.getLockOwner();
-            List<Access> locks = unusedLocks.stream()
+            List<Lock> locks = unusedLocks.stream()
                     .map(lock -> requireNonNullElse(manager.findHeldReservation(owner, lock), lock))
                     .toList();
             var _ = manager.releaseProvisionalLocks(owner, locks);
@@ -129,17 +130,18 @@ final class CounterReservations {
      * other's increment lock, so each of the two would wait for the other.
      */
     void checkWrites(List<Write> writes) {
-        if (!settings.hasLockOwner() || !manager.mayHaveLockInKeyspace(Keys.RESERVATION_KEYSPACE_ID)) {
+        if (!settings.hasLockOwner() || !manager.mayHaveReservations()) {
             return;
         }
         LockOwner owner = settings.getLockOwner();
         for (Write write : writes) {
             if (write.access().kind() != AccessKind.WRITE
                     || !manager.hasReservations(write.entry().key)
-                    || !manager.listNewLocks(owner, List.of(write.access())).isEmpty()) {
+                    || !manager.listNewLocks(owner, List.of(Lock.of(write.access())))
+                            .isEmpty()) {
                 continue;
             }
-            List<Access> others = manager.listOtherReservations(owner, write.entry().key, null);
+            List<Lock> others = manager.listOtherReservations(owner, write.entry().key, null);
             byte[] value = write.value();
             if (!others.isEmpty()
                     && (value == null || !evaluator.areApplicableInAnyOrder(value, countReservations(others)))) {
@@ -151,13 +153,17 @@ final class CounterReservations {
         }
     }
 
-    private static List<Access> listLocks(Claim claim) {
-        return List.of(Access.ofKey(AccessKind.DELTA, claim.delta().key(), ColumnMask.ALL), claim.lock());
+    private static List<Lock> listLocks(Claim claim) {
+        return List.of(claim.lock().withEscrow(null), claim.lock());
     }
 
-    private static Multiset<RowKey> countReservations(List<Access> locks) {
+    private static RowKey getAmount(Lock lock) {
+        return requireNonNull(lock.escrow()).amount();
+    }
+
+    private static Multiset<RowKey> countReservations(List<Lock> locks) {
         Multiset<RowKey> reservations = HashMultiset.create();
-        locks.forEach(lock -> reservations.add(ReservationLocks.extractReservation(lock)));
+        locks.forEach(lock -> reservations.add(getAmount(lock)));
         return reservations;
     }
 
@@ -183,7 +189,7 @@ final class CounterReservations {
 
         CompletableFuture<@Nullable Void> publishReservation() {
             recordUse();
-            List<Access> locks = listLocks(claim);
+            List<Lock> locks = listLocks(claim);
             LockPurpose purpose =
                     settings.getStatementKind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
@@ -194,7 +200,7 @@ final class CounterReservations {
         /** Far from the guard, the order of the reservations does not matter. */
         private CompletableFuture<@Nullable Void> checkAllReservations() {
             Multiset<RowKey> reservations = manager.copyReservations(key);
-            reservations.setCount(ReservationLocks.extractReservation(claim.lock()), 0, 1);
+            reservations.setCount(getAmount(claim.lock()), 0, 1);
             return continueAfter(awaitCertifiedCommits(), () -> {
                 byte[] value = snapshot.readLatestValue(key);
                 return value != null && evaluator.areApplicableInAnyOrder(value, reservations)
@@ -204,7 +210,7 @@ final class CounterReservations {
         }
 
         private CompletableFuture<@Nullable Void> checkEarlierReservations() {
-            List<Access> earlier = manager.listOtherReservations(owner, key, claim.lock());
+            List<Lock> earlier = manager.listOtherReservations(owner, key, claim.lock());
             return continueAfter(awaitCertifiedCommits(), () -> {
                 List<byte[]> steps = claim.delta().steps();
                 byte[] value = GuardedDelta.applySteps(
@@ -212,7 +218,7 @@ final class CounterReservations {
                 if (value == null || evaluator.applyDelta(value, steps.getLast()) == null) {
                     throw restart.get();
                 }
-                List<Access> locks = new ArrayList<>(earlier);
+                List<Lock> locks = new ArrayList<>(earlier);
                 locks.add(claim.lock());
                 if (!earlier.isEmpty() && !evaluator.areApplicableInAnyOrder(value, countReservations(locks))) {
                     // The latest is the most likely to be withdrawn, and InnoDB would wait for all of them.
@@ -222,10 +228,10 @@ final class CounterReservations {
             });
         }
 
-        private CompletableFuture<@Nullable Void> awaitReservation(Access other) {
+        private CompletableFuture<@Nullable Void> awaitReservation(Lock other) {
             CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
                     owner,
-                    List.of(InsertLocks.createWaitOnlyLock(other.key())),
+                    List.of(other.toWaitOnly()),
                     List.of(),
                     writeIndexesByLock.remove(claim.lock()) == null ? List.of() : List.of(claim.lock()),
                     LockPurpose.PROGRESS,

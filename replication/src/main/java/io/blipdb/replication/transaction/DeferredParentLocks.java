@@ -1,12 +1,10 @@
 package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.ChildKeyspaces;
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
-import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockSets;
-import io.blipdb.replication.lock.ReferenceLocks;
+import io.blipdb.replication.lock.RowLockMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,19 +18,19 @@ import java.util.function.Predicate;
  * it in turn. It takes that parent lock once it reads a child table without certification, and could miss their rows.
  */
 final class DeferredParentLocks {
-    private record Parents(int keyspaceId, ChildKeyspaces children, List<Access> exclusiveLocks) {}
+    private record Parents(int keyspaceId, ChildKeyspaces children, List<Lock> exclusiveLocks) {}
 
     private final Map<Integer, Parents> parentsByKeyspace = new HashMap<>();
 
     /** The keyspaces of the current execution's uncertified reads. */
     private final Set<Integer> readKeyspaceIds = new HashSet<>();
 
-    /** Records the exclusive {@code read} of a possible parent, which claims no parent lock. */
-    void addParent(Access read, ChildKeyspaces children) {
+    /** Records the exclusive {@code lock} of a possible parent, which claims no parent lock. */
+    void addParent(Lock lock, ChildKeyspaces children) {
         parentsByKeyspace
-                .computeIfAbsent(Keys.getKeyspaceId(read.key()), id -> new Parents(id, children, new ArrayList<>()))
+                .computeIfAbsent(lock.keyspaceId(), id -> new Parents(id, children, new ArrayList<>()))
                 .exclusiveLocks()
-                .add(new Access(AccessKind.EXCLUSIVE, read.key(), read.end(), ColumnMask.ALL));
+                .add(lock);
     }
 
     void recordRead(byte[] key) {
@@ -47,14 +45,14 @@ final class DeferredParentLocks {
     }
 
     /** Omits the parents that only a discarded execution has claimed, for which {@code isHeld} is false. */
-    List<Access> listRequiredLocks(Predicate<Access> isHeld) {
+    List<Lock> listRequiredLocks(Predicate<Lock> isHeld) {
         return !areRequired()
                 ? List.of()
-                : LockSets.coverAccesses(parentsByKeyspace.values().stream()
+                : LockSets.coverLocks(parentsByKeyspace.values().stream()
                         .filter(this::hasChildRead)
                         .flatMap(parents -> parents.exclusiveLocks().stream())
                         .filter(isHeld)
-                        .map(ReferenceLocks::createParentLock)
+                        .map(lock -> lock.withMode(RowLockMode.PARENT))
                         .toList());
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,12 +18,12 @@ final class ExaminedRows {
     private ExaminedRows() {}
 
     /** Returns the parts of {@code reads} that overlap one of {@code writeLocks}. */
-    static List<Access> listLockedReads(List<Access> reads, List<Access> writeLocks) {
+    static List<Access> listLockedReads(List<Access> reads, List<Lock> writeLocks) {
         if (writeLocks.isEmpty()) {
             return List.of();
         }
         RangeSet<RowKey> lockedKeys = TreeRangeSet.create();
-        writeLocks.forEach(lock -> lockedKeys.add(toRange(lock)));
+        writeLocks.forEach(lock -> lockedKeys.add(toRange(lock.toAccess())));
         List<Access> lockedReads = new ArrayList<>();
         for (Access read : reads) {
             for (Range<RowKey> overlap : lockedKeys.subRangeSet(toRange(read)).asRanges()) {

@@ -5,6 +5,7 @@ import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockSets;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class LockReservation implements RowReservation {
     private final TransactionLocks locks;
     private final AccessKind kind;
     private final int spareCount;
-    private final List<Access> candidates = new ArrayList<>();
+    private final List<Lock> candidates = new ArrayList<>();
     private int missingCount;
     private int requestBytes;
 
@@ -34,17 +35,17 @@ final class LockReservation implements RowReservation {
 
     @Override
     public boolean offerKey(byte[] key) {
-        Access access = locks.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
-        Availability availability = locks.getAvailability(access);
+        Lock lock = locks.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
+        Availability availability = locks.getAvailability(lock);
         // If an earlier candidate is granted, a row that was kept meanwhile would be hidden from other readers.
-        if (availability == Availability.HELD && !candidates.isEmpty() && locks.tryReleaseSkippingLock(access)) {
+        if (availability == Availability.HELD && !candidates.isEmpty() && locks.tryReleaseSkippingLock(lock)) {
             availability = Availability.UNKNOWN;
         }
         switch (availability) {
             case HELD -> missingCount--;
             case UNAVAILABLE -> {}
             case UNKNOWN -> {
-                candidates.add(access);
+                candidates.add(lock);
                 requestBytes += key.length;
             }
         }

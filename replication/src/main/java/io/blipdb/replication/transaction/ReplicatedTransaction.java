@@ -23,9 +23,10 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
-import io.blipdb.replication.lock.ReferenceLocks;
+import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class ReplicatedTransaction implements Transaction {
     private @Nullable TransactionData data;
 
     private int retryCount;
-    private List<Access> plannedLocks = List.of();
+    private List<Lock> plannedLocks = List.of();
     private boolean keepsLocksAfterFailedCommit;
 
     /** Present from the commit until a retry takes its locks or the caller closes. */
@@ -147,7 +148,7 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     private CompletableFuture<@Nullable Void> acquirePlannedLocks() {
-        List<Access> locks = plannedLocks;
+        List<Lock> locks = plannedLocks;
         plannedLocks = List.of();
         CompletableFuture<@Nullable Void> wait = services.locks()
                 .acquireLocks(
@@ -379,7 +380,13 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
-        getData().getLocks().claimKeyspace(keyspaceId, ReadKinds.getLockingKind(mode));
+        RowLockMode tableMode = mode == LockMode.SHARED ? RowLockMode.SHARED : RowLockMode.PARENT;
+        getData().getLocks().claimTable(Lock.ofTable(keyspaceId, tableMode));
+    }
+
+    @Override
+    public void lockGlobally() {
+        getData().getLocks().claimTable(Lock.ofGlobal(RowLockMode.SHARED));
     }
 
     @Override
@@ -623,19 +630,21 @@ public final class ReplicatedTransaction implements Transaction {
         return retry;
     }
 
-    private List<Access> planLocks(List<Access> accesses) {
-        List<Access> references = new ArrayList<>();
+    private List<Lock> planLocks(List<Access> accesses) {
+        List<Lock> references = new ArrayList<>();
         List<Access> otherAccesses = new ArrayList<>();
         for (Access access : accesses) {
             if (access.kind() == AccessKind.REFERENCE && access.end() == null) {
-                references.add(ReferenceLocks.createReferenceLock(access.key()));
+                references.add(Lock.ofKey(access.key(), RowLockMode.REFERENCE));
             } else {
                 otherAccesses.add(access);
             }
         }
-        List<Access> otherLocks = LockSets.coverAccesses(otherAccesses);
-        List<Access> locks = ReferenceLocks.addReferences(otherLocks, references);
-        return locks.size() == otherLocks.size() + references.size() ? locks : LockSets.coverAccesses(accesses);
+        List<Lock> otherLocks = LockSets.coverLocks(LockSets.toLocks(otherAccesses));
+        List<Lock> locks = LockSets.addReferences(otherLocks, references);
+        return locks.size() == otherLocks.size() + references.size()
+                ? locks
+                : LockSets.coverLocks(LockSets.toLocks(accesses));
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.RowLockMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,27 +18,27 @@ final class StatementClaims {
         private boolean isPromised;
     }
 
-    final List<Access> readKeys = new ArrayList<>();
-    final List<Access> ranges = new ArrayList<>();
+    final List<Lock> readKeys = new ArrayList<>();
+    final List<Lock> ranges = new ArrayList<>();
     final List<Access> writtenKeys = new ArrayList<>();
 
     /** They take no implicit lock, because their rows do, but they wait for a lock on a range of their index. */
-    final List<Access> indexEntries = new ArrayList<>();
+    final List<Lock> indexEntries = new ArrayList<>();
 
     /** The insert locks of the new unique keys, including keys that the transaction has locked while they were absent. */
-    final List<Access> insertedKeys = new ArrayList<>();
+    final List<Lock> insertedKeys = new ArrayList<>();
 
     /** The insert locks of the new {@link #indexEntries}. */
-    final List<Access> insertedEntries = new ArrayList<>();
+    final List<Lock> insertedEntries = new ArrayList<>();
 
     /** The absent keys and ranges that locking reads do not lock. They wait for the uncommitted inserts there. */
-    final List<Access> gapReads = new ArrayList<>();
+    final List<Lock> gapReads = new ArrayList<>();
 
     /** Like {@link #gapReads}, for NOWAIT reads. */
-    final List<Access> immediateGapReads = new ArrayList<>();
+    final List<Lock> immediateGapReads = new ArrayList<>();
 
     /** The keys and ranges of NOWAIT reads. */
-    final List<Access> immediateLocks = new ArrayList<>();
+    final List<Lock> immediateLocks = new ArrayList<>();
 
     /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
     final List<Access> currentReads = new ArrayList<>();
@@ -48,10 +50,10 @@ final class StatementClaims {
     final List<Access> definitionReads = new ArrayList<>();
 
     /** The reference locks of the foreign key parents to which no earlier statement has referred. */
-    final List<Access> parentKeys = new ArrayList<>();
+    final List<Lock> parentKeys = new ArrayList<>();
 
     /** Like {@link #parentKeys}, for parents that do not exist. They only wait for an uncommitted insert. */
-    final List<Access> absentParentKeys = new ArrayList<>();
+    final List<Lock> absentParentKeys = new ArrayList<>();
 
     /** A statement has at most one delta. */
     CounterReservations.@Nullable Claim reservation;
@@ -77,22 +79,22 @@ final class StatementClaims {
         return lockRequest != null && (lockRequest == request || lockRequest.isPromised);
     }
 
-    void addRead(Access access) {
-        if (access.end() == null) {
-            readKeys.add(access);
+    void addRead(Lock lock) {
+        if (lock.end() == null) {
+            readKeys.add(lock);
             rowCount++;
         } else {
-            ranges.add(access);
+            ranges.add(lock);
         }
     }
 
-    void addRead(TableEntry entry, Access access) {
-        addRead(access);
+    void addRead(TableEntry entry, Lock lock) {
+        addRead(lock);
         if (request == null) {
             request = new Request();
         }
         entry.lockRequest = request;
-        entry.isLockExclusive = access.kind() == AccessKind.EXCLUSIVE;
+        entry.isLockExclusive = lock.mode() != RowLockMode.SHARED;
     }
 
     /** Beyond the limit, certification alone protects a write. */
@@ -104,7 +106,7 @@ final class StatementClaims {
 
     void addIndexEntry(Access access) {
         if (indexEntries.size() < LockSets.MAX_LOCK_COUNT) {
-            indexEntries.add(access);
+            indexEntries.add(Lock.of(access));
         }
     }
 
@@ -120,9 +122,9 @@ final class StatementClaims {
     private static void addCoverableRead(List<Access> reads, Access access) {
         reads.add(access);
         if (reads.size() > 2 * LockSets.MAX_LOCK_COUNT) {
-            List<Access> covering = LockSets.coverAccesses(reads);
+            List<Lock> covering = LockSets.coverLocks(LockSets.toLocks(reads));
             reads.clear();
-            covering.forEach(lock -> reads.add(lock.toRead()));
+            covering.forEach(lock -> reads.add(lock.toAccess().toRead()));
         }
     }
 
@@ -134,24 +136,26 @@ final class StatementClaims {
 
     /** Beyond the limit, certification alone covers an insert into {@code read}. */
     void addGapRead(Access read, boolean isImmediate) {
-        List<Access> reads = isImmediate ? immediateGapReads : gapReads;
+        List<Lock> reads = isImmediate ? immediateGapReads : gapReads;
         if (reads.size() < LockSets.MAX_LOCK_COUNT) {
-            reads.add(read);
+            reads.add(Lock.of(read));
         }
     }
 
     /** Removes the latest insert locks, up to the first that does not match {@code isUndone}. */
-    void removeLastInserts(Predicate<Access> isUndone) {
-        for (List<Access> inserts : List.of(insertedKeys, insertedEntries)) {
+    void removeLastInserts(Predicate<Lock> isUndone) {
+        for (List<Lock> inserts : List.of(insertedKeys, insertedEntries)) {
             while (!inserts.isEmpty() && isUndone.test(inserts.getLast())) {
                 inserts.removeLast();
             }
         }
     }
 
-    /** Removes the claims of the writes that match {@code isUndone}. */
-    void removeWrites(Predicate<Access> isUndone) {
-        List.of(writtenKeys, indexEntries, insertedKeys, insertedEntries).forEach(writes -> writes.removeIf(isUndone));
+    /** Removes the claims of the writes whose keys match {@code isUndone}. */
+    void removeWrites(Predicate<byte[]> isUndone) {
+        writtenKeys.removeIf(write -> isUndone.test(write.key()));
+        List.of(indexEntries, insertedKeys, insertedEntries)
+                .forEach(locks -> locks.removeIf(lock -> isUndone.test(lock.key())));
     }
 
     boolean hasReads() {
@@ -208,11 +212,11 @@ final class StatementClaims {
         reservation = null;
     }
 
-    static List<Access> concat(List<Access> first, List<Access> second) {
+    static <T> List<T> concat(List<T> first, List<T> second) {
         if (first.isEmpty() || second.isEmpty()) {
             return first.isEmpty() ? second : first;
         }
-        List<Access> both = new ArrayList<>(first.size() + second.size());
+        List<T> both = new ArrayList<>(first.size() + second.size());
         for (int index = 0; index < first.size() + second.size(); index++) {
             both.add(index < first.size() ? first.get(index) : second.get(index - first.size()));
         }

@@ -2,15 +2,15 @@ package io.blipdb.replication.transaction;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.commit.CommitRequest;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.resource.WriteLimits;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -146,7 +146,7 @@ final class TransactionCommit implements CommitRequest {
         if (!needsLargeWritesetLock()) {
             return null;
         }
-        Access lock = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
+        Lock lock = Lock.ofKey(Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), RowLockMode.EXCLUSIVE);
         return services.locks().acquireLocks(owner, List.of(lock), List.of(), LockPurpose.PROGRESS, Long.MAX_VALUE);
     }
 

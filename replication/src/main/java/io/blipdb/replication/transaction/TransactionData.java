@@ -17,7 +17,7 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.CommitRequest;
-import io.blipdb.replication.lock.ReservationLocks;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -200,8 +200,7 @@ final class TransactionData implements TransactionLocks.Statement {
         if (Arrays.compareUnsigned(from, to) < 0) {
             Access access = addWrite(getTable().getEntry(from, to), kind, ColumnMask.ALL, null, null);
             if (kind.needsLock()) {
-                locks.getClaims().ranges.add(access);
-                locks.getClaims().addRead(ReservationLocks.createTableMarker(Keys.getKeyspaceId(from)));
+                locks.getClaims().addRead(Lock.of(access));
             }
         }
     }
@@ -286,7 +285,7 @@ final class TransactionData implements TransactionLocks.Statement {
         if (!entries.isEmpty()) {
             entries.forEach(entry -> locks.claimGapRead(entry.key, null, LockWaitPolicy.WAIT));
             locks.getClaims()
-                    .removeWrites(write -> !hasWriteOrDuplicate(getTable().getEntry(write.key())));
+                    .removeWrites(key -> !hasWriteOrDuplicate(getTable().getEntry(key)));
             releaseUnusedLocks();
         }
     }
@@ -365,7 +364,7 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @Override
-    public boolean needsLock(Access lock) {
+    public boolean needsLock(Lock lock) {
         return getTable().needsLock(lock);
     }
 

@@ -16,15 +16,15 @@ import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
-import io.blipdb.replication.lock.InsertLocks;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockCapacity;
+import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
-import io.blipdb.replication.lock.PreemptibleLocks;
-import io.blipdb.replication.lock.ReferenceLocks;
-import io.blipdb.replication.lock.ReservationLocks;
+import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,7 +76,7 @@ final class TransactionLocks {
         boolean hasEarlierWrite(Access access);
 
         /** Returns whether an access of the transaction may rely on the key lock {@code lock}. */
-        boolean needsLock(Access lock);
+        boolean needsLock(Lock lock);
 
         /** Adds {@code read} to the statement's accesses, for the rest of the transaction. */
         void certifyRead(Access read);
@@ -103,7 +103,7 @@ final class TransactionLocks {
     private final NavigableSet<byte[]> referencedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
     /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
-    private @Nullable Set<Access> deniedLocks;
+    private @Nullable Set<Lock> deniedLocks;
 
     private boolean restartAllowed = true;
     private boolean isConfirming;
@@ -130,16 +130,16 @@ final class TransactionLocks {
      * The locks that the unconfirmed executions of this statement have requested and the transaction did not hold. If it kept
      * them while it waits, it would lock out of key order.
      */
-    private List<Access> provisionalLocks = List.of();
+    private List<Lock> provisionalLocks = List.of();
 
     /** The locks that SKIP LOCKED was granted during this statement. A later execution may choose other rows. */
-    private final List<Access> skippingLocks = new ArrayList<>();
+    private final List<Lock> skippingLocks = new ArrayList<>();
 
     /** The lock that {@link #acquireUpdateLock} has requested. */
-    private @Nullable Access updateLock;
+    private @Nullable Lock updateLock;
 
     /** The shared locks that this statement has requested on its catalog records. */
-    private List<Access> definitionLocks = List.of();
+    private List<Lock> definitionLocks = List.of();
 
     private int staleExecutionCount;
     private int outdatedDefinitionCount;
@@ -215,46 +215,47 @@ final class TransactionLocks {
     /** Claims the lock of a locking read, and returns false if SKIP_LOCKED skips it. */
     @CanIgnoreReturnValue
     boolean claimRead(Access read, LockWaitPolicy policy) {
-        Access access = chooseReadLock(read);
+        return claimLock(chooseReadLock(read), policy);
+    }
+
+    @CanIgnoreReturnValue
+    private boolean claimLock(Lock lock, LockWaitPolicy policy) {
         boolean isClaimed = switch (policy) {
             case WAIT -> true;
-            case SKIP_LOCKED -> tryLockKey(access);
-            case NOWAIT -> claimImmediately(access);
+            case SKIP_LOCKED -> tryLockKey(lock);
+            case NOWAIT -> claimImmediately(lock);
         };
         if (isClaimed) {
-            claims.addRead(access);
+            claims.addRead(lock);
         }
         return isClaimed || policy == LockWaitPolicy.NOWAIT;
     }
 
-    /** Claims the table lock of {@code keyspaceId}, and the marker on which SKIP LOCKED waits for it. */
-    void claimKeyspace(int keyspaceId, AccessKind kind) {
+    void claimTable(Lock tableLock) {
         claims.locksTables = true;
-        claims.addRead(ReservationLocks.createTableMarker(keyspaceId));
-        claimRead(
-                LockSets.createTableLock(kind, Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId)),
-                LockWaitPolicy.WAIT);
+        claims.addRead(tableLock);
     }
 
     /**
      * Returns the lock of the locking {@code read}. The lock of a written row was chosen by its write. A replay holds its parent
      * locks already.
      */
-    Access chooseReadLock(Access read) {
+    Lock chooseReadLock(Access read) {
+        Lock lock = Lock.of(read);
         if (read.kind() != AccessKind.EXCLUSIVE
                 || !settings.excludesReferences()
                 || (read.end() == null && statement.hasEarlierWrite(read))) {
-            return read;
+            return lock;
         }
-        Access parentLock = ReferenceLocks.createParentLock(read);
+        Lock parentLock = lock.withMode(RowLockMode.PARENT);
         if (!settings.ignoresOpenInserts() && !passesReferences(read)) {
             return parentLock;
         }
         if (excludesReaders() && !holdsLock(parentLock)) {
-            cascadeGuard.recordParent(read);
-            deferredParents.addParent(read, settings.getChildKeyspaces());
+            cascadeGuard.recordParent(lock);
+            deferredParents.addParent(lock, settings.getChildKeyspaces());
         }
-        return read;
+        return lock;
     }
 
     /** Returns whether the parent lock for {@code read} is one of the {@link DeferredParentLocks}. */
@@ -280,7 +281,7 @@ final class TransactionLocks {
         return key != null && Arrays.compareUnsigned(key, read.getExclusiveEnd()) < 0;
     }
 
-    private boolean holdsLock(Access lock) {
+    private boolean holdsLock(Lock lock) {
         return manager.listNewLocks(settings.getLockOwner(), List.of(lock)).isEmpty();
     }
 
@@ -303,11 +304,11 @@ final class TransactionLocks {
         if (exists && excludesReaders()) {
             referencedKeys.add(key);
         }
-        List<Access> parents = exists ? claims.parentKeys : claims.absentParentKeys;
+        List<Lock> parents = exists ? claims.parentKeys : claims.absentParentKeys;
         if (!settings.ignoresOpenInserts()
                 && settings.getStatementKind() != StatementKind.BACKGROUND
                 && parents.size() < LockSets.MAX_LOCK_COUNT) {
-            parents.add(ReferenceLocks.createReferenceLock(key));
+            parents.add(Lock.ofKey(key, exists ? RowLockMode.REFERENCE : RowLockMode.SHARED));
         }
     }
 
@@ -324,11 +325,12 @@ final class TransactionLocks {
 
     /** Claims the insert lock of {@code key}. No client can observe the uncommitted insert of a single statement. */
     void claimInsert(byte[] key, boolean isUnique) {
-        List<Access> inserts = isUnique ? claims.insertedKeys : claims.insertedEntries;
-        int maxCount =
-                isUnique && !settings.getStatementKind().isAppend() ? InsertLocks.MAX_COUNT : LockSets.MAX_LOCK_COUNT;
+        List<Lock> inserts = isUnique ? claims.insertedKeys : claims.insertedEntries;
+        int maxCount = isUnique && !settings.getStatementKind().isAppend()
+                ? LockCapacity.MAX_OPTIONAL_LOCK_COUNT
+                : LockSets.MAX_LOCK_COUNT;
         if (excludesReaders() && inserts.size() < maxCount) {
-            inserts.add(InsertLocks.createInsertLock(key));
+            inserts.add(Lock.ofInsert(key));
         }
     }
 
@@ -372,27 +374,27 @@ final class TransactionLocks {
     }
 
     /**
-     * Returns whether SKIP LOCKED can lock {@code access}. A row that was committed while the statement ran was locked during
+     * Returns whether SKIP LOCKED can lock {@code lock}. A row that was committed while the statement ran was locked during
      * it, so skipping it needs no new snapshot.
      */
-    Availability getAvailability(Access access) {
-        if ((deniedLocks != null && deniedLocks.contains(access))
-                || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
+    Availability getAvailability(Lock lock) {
+        if ((deniedLocks != null && deniedLocks.contains(lock))
+                || services.appliedState().getWindow().hasConflict(lock.toAccess(), getStatementSeqno())) {
             return Availability.UNAVAILABLE;
         }
-        Availability availability = manager.getAvailability(settings.getLockOwner(), access);
+        Availability availability = manager.getAvailability(settings.getLockOwner(), lock);
         return availability == Availability.UNKNOWN && settings.skipsUnheldRows()
                 ? Availability.UNAVAILABLE
                 : availability;
     }
 
     /** Takes the first {@code maxCount} of {@code keys} that are available, and restarts the statement. */
-    RestartStatementException requestAvailableKeys(List<Access> keys, int maxCount) {
+    RestartStatementException requestAvailableKeys(List<Lock> keys, int maxCount) {
         return new RestartStatementException(requestAvailableLocks(keys, maxCount, getStatementSeqno()));
     }
 
     /** Releases {@code lock} without a wait, if only an earlier execution of this statement has needed it. */
-    boolean tryReleaseSkippingLock(Access lock) {
+    boolean tryReleaseSkippingLock(Lock lock) {
         if (statement.needsLock(lock) || !skippingLocks.remove(lock)) {
             return false;
         }
@@ -407,10 +409,9 @@ final class TransactionLocks {
         }
         LockOwner owner = settings.getLockOwner();
         if (!owner.hasSentCommand()) {
-            updateLock = isPreemptible
-                    ? PreemptibleLocks.createLock(key)
-                    : Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
-            List<Access> locks = List.of(updateLock);
+            updateLock = Lock.ofKey(key, RowLockMode.EXCLUSIVE)
+                    .withFlag(isPreemptible ? LockFlag.PREEMPTIBLE : LockFlag.NONE);
+            List<Lock> locks = List.of(updateLock);
             long timeoutNanos = Math.min(MAX_UPDATE_LOCK_WAIT_NANOS, settings.getLockWaitTimeoutNanos());
             CompletableFuture<@Nullable Void> wait =
                     manager.acquireLocks(owner, locks, List.of(), LockPurpose.UPDATE_LOCK, timeoutNanos);
@@ -484,8 +485,8 @@ final class TransactionLocks {
     }
 
     /** Like {@link #excludesReaders}, for a statement without a locking read. A guarded delta never excludes. */
-    private boolean excludesInserters(List<Access> writeLocks) {
-        if (writeLocks.isEmpty() || writeLocks.getFirst().kind() == AccessKind.DELTA) {
+    private boolean excludesInserters(List<Lock> writeLocks) {
+        if (writeLocks.isEmpty() || writeLocks.getFirst().mode() == RowLockMode.INCREMENT) {
             return false;
         }
         return settings.getStatementKind() == StatementKind.WRITE
@@ -495,7 +496,7 @@ final class TransactionLocks {
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
         return settings.getStatementKind() == StatementKind.WRITE
-                && (!isHotCounter(key) || holdsKeyLock(AccessKind.EXCLUSIVE, key));
+                && (!isHotCounter(key) || holdsKeyLock(RowLockMode.EXCLUSIVE, key));
     }
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
@@ -505,13 +506,12 @@ final class TransactionLocks {
 
     /** Returns whether the transaction holds only the increment lock of {@code key}. An upgrade would pass other holders. */
     boolean sharesCounter(byte[] key) {
-        return holdsKeyLock(AccessKind.DELTA, key) && !holdsKeyLock(AccessKind.EXCLUSIVE, key);
+        return holdsKeyLock(RowLockMode.INCREMENT, key) && !holdsKeyLock(RowLockMode.EXCLUSIVE, key);
     }
 
-    private boolean holdsKeyLock(AccessKind kind, byte[] key) {
+    private boolean holdsKeyLock(RowLockMode mode, byte[] key) {
         LockOwner owner = settings.getLockOwner();
-        return owner.hasSentCommand()
-                && manager.getAvailability(owner, Access.ofKey(kind, key, ColumnMask.ALL)) == Availability.HELD;
+        return owner.hasSentCommand() && manager.getAvailability(owner, Lock.ofKey(key, mode)) == Availability.HELD;
     }
 
     /**
@@ -543,39 +543,39 @@ final class TransactionLocks {
         };
     }
 
-    private boolean tryLockKey(Access access) {
+    private boolean tryLockKey(Lock lock) {
         recordSkippingRead();
-        Availability availability = getAvailability(access);
+        Availability availability = getAvailability(lock);
         while (availability == Availability.UNKNOWN) {
-            awaitOrRestart(requestAvailableLocks(LockSets.takeRequest(List.of(access)), 1, getStatementSeqno()));
-            availability = getAvailability(access);
+            awaitOrRestart(requestAvailableLocks(LockSets.takeRequest(List.of(lock)), 1, getStatementSeqno()));
+            availability = getAvailability(lock);
         }
         return availability == Availability.HELD;
     }
 
     /** Returns whether the lock is held. A range that overlaps only other ranges is left to certification. */
-    private boolean claimImmediately(Access access) {
-        if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
+    private boolean claimImmediately(Lock lock) {
+        if (manager.getAvailability(settings.getLockOwner(), lock) == Availability.HELD) {
             return true;
         }
-        if (deniedLocks == null || !deniedLocks.contains(access)) {
-            claims.immediateLocks.add(access);
-        } else if (access.end() == null) {
+        if (deniedLocks == null || !deniedLocks.contains(lock)) {
+            claims.immediateLocks.add(lock);
+        } else if (lock.end() == null) {
             throw refuseLockedRow();
         } else {
-            claimBetweenAbsentKeys(access);
+            claimBetweenAbsentKeys(lock);
         }
         return false;
     }
 
-    private boolean isAbsentKeyLock(Access lock) {
-        return !InsertLocks.isInsertLock(lock) && snapshot.readValue(lock.key()) == null;
+    private boolean isAbsentKeyLock(Lock lock) {
+        return lock.flag() != LockFlag.INSERTED && snapshot.readValue(lock.key()) == null;
     }
 
     /** Fails if a denied {@code range} has a locked row, and otherwise claims it without its locked absent keys. */
-    private void claimBetweenAbsentKeys(Access range) {
+    private void claimBetweenAbsentKeys(Lock range) {
         Set<byte[]> absentKeys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Access lock : manager.listKeyLocks(settings.getLockOwner(), range)) {
+        for (Lock lock : manager.listKeyLocks(settings.getLockOwner(), range)) {
             if (!isAbsentKeyLock(lock)) {
                 throw refuseLockedRow();
             }
@@ -588,14 +588,13 @@ final class TransactionLocks {
         }
         if (!absentKeys.isEmpty()) {
             claimSubrange(range, start, range.getExclusiveEnd());
-            claimCurrentRead(
-                    new Access(AccessKind.READ, range.key(), range.end(), range.columnMask() | ColumnMask.EXISTENCE));
+            claimCurrentRead(new Access(AccessKind.READ, range.key(), range.end(), ColumnMask.ALL));
         }
     }
 
-    private void claimSubrange(Access range, byte[] start, byte[] end) {
+    private void claimSubrange(Lock range, byte[] start, byte[] end) {
         if (Arrays.compareUnsigned(start, end) < 0) {
-            claimRead(new Access(range.kind(), start, end, range.columnMask()), LockWaitPolicy.NOWAIT);
+            claimLock(Lock.ofRange(start, end, range.mode()), LockWaitPolicy.NOWAIT);
         }
     }
 
@@ -604,7 +603,7 @@ final class TransactionLocks {
         return new TransactionException(Reason.LOCK_NOT_AVAILABLE, "The row is locked");
     }
 
-    private CompletableFuture<@Nullable Void> requestAvailableLocks(List<Access> locks, int maxCount, long sinceSeqno) {
+    private CompletableFuture<@Nullable Void> requestAvailableLocks(List<Lock> locks, int maxCount, long sinceSeqno) {
         if (restartAllowed && hasOutdatedDefinition()) {
             throw restartStaleStatement();
         }
@@ -617,16 +616,16 @@ final class TransactionLocks {
                         .filter(lock -> lock.end() == null && holdsLock(lock))
                         .forEach(skippingLocks::add);
             }
-            Access markerWait = owner.findMarkerWait();
-            if (markerWait != null) {
+            Lock tableWait = owner.findTableWait();
+            if (tableWait != null) {
                 // NOWAIT of a locked row fails without that wait.
                 boolean deniesRow = sinceSeqno == Long.MAX_VALUE
                         && addDeniedLocks(locks.stream()
                                 .filter(lock -> manager.getAvailability(owner, lock) == Availability.UNAVAILABLE)
                                 .toList());
-                return deniesRow ? ReplicatedTransaction.COMPLETED : awaitTableLock(markerWait);
+                return deniesRow ? ReplicatedTransaction.COMPLETED : awaitTableLock(tableWait);
             }
-            List<Access> denied = manager.listDenied(owner, locks, maxCount);
+            List<Lock> denied = manager.listDenied(owner, locks, maxCount);
             services.contention().recordDeniedCount(denied.size());
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
             if (!snapshot.isUnverified() || sinceSeqno == Long.MAX_VALUE) {
@@ -638,16 +637,16 @@ final class TransactionLocks {
 
     /** Returns whether one of {@code locks} had not been denied before. */
     @CanIgnoreReturnValue
-    private boolean addDeniedLocks(List<Access> locks) {
+    private boolean addDeniedLocks(List<Lock> locks) {
         deniedLocks = deniedLocks == null ? new HashSet<>() : deniedLocks;
         return deniedLocks.addAll(locks);
     }
 
     /** As in MySQL, SKIP LOCKED and NOWAIT wait for a table lock. The rows that were locked before that wait may be free. */
-    private CompletableFuture<@Nullable Void> awaitTableLock(Access markerWait) {
+    private CompletableFuture<@Nullable Void> awaitTableLock(Lock tableWait) {
         CompletableFuture<@Nullable Void> wait = manager.acquireLocks(
                 settings.getLockOwner(),
-                List.of(markerWait),
+                List.of(tableWait),
                 List.of(),
                 LockPurpose.PROGRESS,
                 settings.getLockWaitTimeoutNanos());
@@ -702,9 +701,11 @@ final class TransactionLocks {
         private final LockOwner owner = settings.getLockOwner();
         private final boolean isOnlyStatement = settings.getStatementKind().isSingleStatement();
         private final boolean isExecuting;
-        private List<Access> reads = concat(claims.readKeys, claims.ranges);
-        private List<Access> deferredLocks = List.of();
-        private List<Access> weakLocks = List.of();
+        private List<Lock> reads = concat(claims.readKeys, claims.ranges);
+        private final List<Lock> writtenKeys = LockSets.toLocks(claims.writtenKeys);
+        private List<Access> lockedPlainReads = List.of();
+        private List<Lock> deferredLocks = List.of();
+        private List<Lock> weakLocks = List.of();
         private boolean hasLockedReads;
         private boolean promisesReads;
 
@@ -717,54 +718,53 @@ final class TransactionLocks {
          * all earlier locks, and further ones could starve it. Without such locks it continues with {@link #awaitInserts}.
          */
         CompletableFuture<@Nullable Void> awaitParents(TransactionSnapshot.Step nextStep) {
-            List<Access> locks = hasAwaitedParents || !restartAllowed ? List.of() : listParentWaits();
+            List<Lock> locks = hasAwaitedParents || !restartAllowed ? List.of() : listParentWaits();
             if (locks.isEmpty()) {
                 return awaitInserts(nextStep);
             }
             hasAwaitedParents = true;
             if (isOnlyStatement && manager.hasRoomForOptionalLocks(owner, claims.parentKeys)) {
                 // Without reference locks, later parent locks could reject each of its commits.
-                locks = concat(locks, ReferenceLocks.addReferences(List.of(), claims.parentKeys));
+                locks = concat(locks, LockSets.addReferences(List.of(), claims.parentKeys));
             }
             return replaceLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
                 throw new RestartStatementException(ReplicatedTransaction.COMPLETED);
             });
         }
 
-        private List<Access> listParentWaits() {
+        private List<Lock> listParentWaits() {
             if (claims.parentKeys.isEmpty() && claims.absentParentKeys.isEmpty()) {
                 return List.of();
             }
             return Stream.concat(
                             claims.parentKeys.stream().filter(parent -> hasExclusiveHolder(parent.key())),
                             manager.listInsertLocks(owner, claims.absentParentKeys).stream())
-                    .map(lock -> InsertLocks.createWaitOnlyLock(lock.key()))
+                    .map(Lock::toWaitOnly)
                     .toList();
         }
 
         /** Only an exclusive lock conflicts with both a shared lock and an increment. */
         private boolean hasExclusiveHolder(byte[] key) {
-            return manager.hasConflictingHolder(owner, Access.ofKey(AccessKind.SHARED, key, ColumnMask.ALL))
-                    && manager.hasConflictingHolder(owner, Access.ofKey(AccessKind.DELTA, key, ColumnMask.ALL));
+            return manager.hasConflictingHolder(owner, Lock.ofKey(key, RowLockMode.SHARED))
+                    && manager.hasConflictingHolder(owner, Lock.ofKey(key, RowLockMode.INCREMENT));
         }
 
         /** Without room for the reference locks, the commit is rejected while another transaction has a parent lock. */
-        private List<Access> addReferences(List<Access> locks) {
+        private List<Lock> addReferences(List<Lock> locks) {
             if (locks.isEmpty() || claims.parentKeys.isEmpty()) {
                 return locks;
             }
-            List<Access> request = ReferenceLocks.addReferences(locks, claims.parentKeys);
+            List<Lock> request = LockSets.addReferences(locks, claims.parentKeys);
             return manager.hasRoomForOptionalLocks(owner, request) ? request : locks;
         }
 
         /** A transaction that kept its update lock while it awaits the parent lock would block the writers that it waits for. */
-        private void markUpdateLockProvisional(List<Access> locks) {
-            Access held = updateLock;
+        private void markUpdateLockProvisional(List<Lock> locks) {
+            Lock held = updateLock;
             if (held != null
                     && !holdsEarlierLocks
                     && restartAllowed
-                    && locks.stream()
-                            .anyMatch(lock -> ReferenceLocks.isParentLock(lock) && lock.conflictsAfter(held))) {
+                    && locks.stream().anyMatch(lock -> lock.mode() == RowLockMode.PARENT && lock.conflictsWith(held))) {
                 provisionalLocks = concat(provisionalLocks, List.of(held));
                 updateLock = null;
             }
@@ -778,7 +778,7 @@ final class TransactionLocks {
             if (claims.gapReads.isEmpty() && claims.immediateGapReads.isEmpty()) {
                 return nextStep.runStep();
             }
-            List<Access> inserts = restartAllowed && insertWaitCount < MAX_INSERT_WAIT_COUNT
+            List<Lock> inserts = restartAllowed && insertWaitCount < MAX_INSERT_WAIT_COUNT
                     ? manager.listInsertLocks(owner, claims.gapReads)
                     : List.of();
             if (!snapshot.needsBarrier()) {
@@ -791,9 +791,7 @@ final class TransactionLocks {
                 return nextStep.runStep();
             }
             insertWaitCount++;
-            List<Access> locks = inserts.stream()
-                    .map(insert -> InsertLocks.createWaitOnlyLock(insert.key()))
-                    .toList();
+            List<Lock> locks = inserts.stream().map(Lock::toWaitOnly).toList();
             return replaceLocks(LockSets.takeRequest(locks), List.of(), LockPurpose.PROGRESS, () -> {
                 throw statement.restartOnLatestSnapshot();
             });
@@ -803,49 +801,50 @@ final class TransactionLocks {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
             }
-            List<Access> requestedReads = locksPlainReads()
-                    ? concat(reads, LockSets.omitCounterReads(listPlainReads(), claims.writtenKeys))
-                    : reads;
-            List<Access> writeLocks =
+            lockedPlainReads =
+                    locksPlainReads() ? LockSets.omitCounterReads(listPlainReads(), claims.writtenKeys) : List.of();
+            List<Lock> requestedReads = concat(reads, LockSets.toLocks(lockedPlainReads));
+            List<Lock> writeLocks =
                     excludesReaders() || claims.locksTables ? listLockedWrites(requestedReads) : List.of();
             boolean excludes =
                     (claims.hasReads() ? excludesReaders() || claims.locksTables : excludesInserters(writeLocks))
                             && !exceedsLockTable(writeLocks);
             if (!excludes && excludesReaders()) {
-                reads.stream().filter(ReferenceLocks::isParentLock).forEach(cascadeGuard::recordParent);
+                reads.stream().filter(lock -> lock.mode() == RowLockMode.PARENT).forEach(cascadeGuard::recordParent);
             }
-            if (locksPlainReads()) {
-                reads = requestedReads;
-            } else if (!excludes) {
+            if (!locksPlainReads() && !excludes) {
                 return lockRemainingClaims();
             }
             hasLockedReads = true;
             promisesReads = excludes && claims.hasReads();
             // Its writes travel with the request, so that no later lock of another node can fail this holder.
             boolean locksWrites = excludes && !writeLocks.isEmpty();
-            List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
-            List<Access> accesses = locksWrites ? concat(reads, writeLocks) : reads;
+            List<Lock> keys = locksWrites ? concat(claims.readKeys, writtenKeys) : claims.readKeys;
+            List<Lock> neededLocks = locksWrites ? concat(requestedReads, writeLocks) : requestedReads;
             LockPurpose purpose = excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS;
             // A range in place of held keys would wait for the rows between them, which SKIP LOCKED has skipped.
-            List<Access> missing = manager.omitHeld(owner, accesses, purpose);
-            List<Access> locks = LockSets.coverAccesses(missing);
-            reads = reads.size() > LARGE_ROW_COUNT && missing.size() == accesses.size() ? locks : reads;
-            List<Access> request = addReferences(locks);
+            List<Lock> missing = manager.omitHeld(owner, neededLocks, purpose);
+            List<Lock> locks = LockSets.coverLocks(missing);
+            if (requestedReads.size() > LARGE_ROW_COUNT && missing.size() == neededLocks.size()) {
+                reads = locks;
+                lockedPlainReads = List.of();
+            }
+            List<Lock> request = addReferences(locks);
             if (excludes && tryOmitWait(request)) {
                 promisesReads &= manager.listNewLocks(owner, reads).isEmpty();
                 return reserveDelta();
             }
-            if (excludes && missing.size() == accesses.size()) {
+            if (excludes && missing.size() == neededLocks.size()) {
                 markUpdateLockProvisional(locks);
                 return replaceLocks(request, keys, purpose, () -> lockFurtherInserts(listUnlockedInserts()));
             }
             TransactionSnapshot.Step acquisition =
                     () -> acquireLocks(request, keys, purpose, this::lockRemainingClaims);
-            return continueAfter(holdsObsoleteLocks(accesses) ? manager.releaseLocks(owner) : null, acquisition);
+            return continueAfter(holdsObsoleteLocks(neededLocks) ? manager.releaseLocks(owner) : null, acquisition);
         }
 
         /** Returns whether the write claims nothing that it does not hold, so that {@code request} has only weak locks. */
-        private boolean tryOmitWait(List<Access> request) {
+        private boolean tryOmitWait(List<Lock> request) {
             StatementKind kind = settings.getStatementKind();
             if ((kind != StatementKind.WRITE && !kind.isAppend())
                     || !provisionalLocks.isEmpty()
@@ -853,12 +852,11 @@ final class TransactionLocks {
                     || isExecuting
                     || locksPlainReads()
                     || Math.max(claims.writtenKeys.size(), claims.insertedKeys.size()) + claims.indexEntries.size()
-                            > InsertLocks.MAX_GUARANTEED_COUNT
+                            > LockCapacity.MAX_GUARANTEED_INSERT_COUNT
                     || (needsBarrier() && !settings.ignoresOpenInserts())) {
                 return false;
             }
-            List<Access> claimedLocks =
-                    kind.isAppend() ? reads : concat(reads, concat(claims.writtenKeys, claims.insertedKeys));
+            List<Lock> claimedLocks = kind.isAppend() ? reads : concat(reads, concat(writtenKeys, claims.insertedKeys));
             if (!manager.tryOmitWait(owner, claimedLocks, request, settings.ignoresOpenInserts())) {
                 return false;
             }
@@ -871,20 +869,20 @@ final class TransactionLocks {
          * while it waits for others, in any key order, so two readers of a queue's first row could deadlock. This
          * serves the requests that cannot use {@link #replaceLocks}.
          *
-         * @param accesses all that the query needs, including those whose locks it already holds
+         * @param neededLocks all that the query needs, including those whose locks it already holds
          */
-        private boolean holdsObsoleteLocks(List<Access> accesses) {
+        private boolean holdsObsoleteLocks(List<Lock> neededLocks) {
             return holdsOnlyUnconfirmedLocks
                     && promisesReads
                     && restartAllowed
                     && !isExecuting
                     && claims.ranges.isEmpty()
                     && !statement.hasWrites()
-                    && manager.holdsOnlyOtherLocks(owner, accesses);
+                    && manager.holdsOnlyOtherLocks(owner, neededLocks);
         }
 
         /** Returns whether the statement is a write that has to lock implicitly. A locking read never does. */
-        private boolean exceedsLockTable(List<Access> writeLocks) {
+        private boolean exceedsLockTable(List<Lock> writeLocks) {
             return switch (settings.getStatementKind()) {
                 case WRITE -> !manager.hasRoomForWrites(owner, concat(reads, writeLocks));
                 case APPEND, COUNTED_APPEND ->
@@ -897,17 +895,17 @@ final class TransactionLocks {
          * With its index entries, a write excludes a locking read by those indexes, and the DELETE of its parent. A large
          * write locks as many of its inserts as fit in a request beside {@code requestedReads}, if the table has room.
          */
-        private List<Access> listLockedWrites(List<Access> requestedReads) {
-            List<Access> inserts = concat(claims.insertedKeys, claims.insertedEntries);
+        private List<Lock> listLockedWrites(List<Lock> requestedReads) {
+            List<Lock> inserts = concat(claims.insertedKeys, claims.insertedEntries);
             int keyCount = Math.max(claims.writtenKeys.size(), claims.insertedKeys.size());
-            if (keyCount + claims.indexEntries.size() <= InsertLocks.MAX_GUARANTEED_COUNT) {
-                return InsertLocks.mergeLocks(concat(claims.writtenKeys, claims.indexEntries), inserts);
+            if (keyCount + claims.indexEntries.size() <= LockCapacity.MAX_GUARANTEED_INSERT_COUNT) {
+                return LockSets.addInserts(concat(writtenKeys, claims.indexEntries), inserts);
             }
-            List<Access> keyLocks = keyCount <= InsertLocks.MAX_GUARANTEED_COUNT
-                    ? InsertLocks.mergeLocks(claims.writtenKeys, claims.insertedKeys)
+            List<Lock> keyLocks = keyCount <= LockCapacity.MAX_GUARANTEED_INSERT_COUNT
+                    ? LockSets.addInserts(writtenKeys, claims.insertedKeys)
                     : List.of();
-            List<Access> locks = InsertLocks.mergeLocks(keyLocks, inserts);
-            List<Access> request = concat(requestedReads, locks);
+            List<Lock> locks = LockSets.addInserts(keyLocks, inserts);
+            List<Lock> request = concat(requestedReads, locks);
             int fittingCount = LockSets.countFittingLocks(request);
             return fittingCount > requestedReads.size() + keyLocks.size()
                             && manager.hasRoomForOptionalLocks(owner, request.subList(0, fittingCount))
@@ -915,31 +913,31 @@ final class TransactionLocks {
                     : keyLocks;
         }
 
-        private List<Access> listUnlockedInserts() {
-            return claims.insertedKeys.size() > InsertLocks.MAX_GUARANTEED_COUNT
+        private List<Lock> listUnlockedInserts() {
+            return claims.insertedKeys.size() > LockCapacity.MAX_GUARANTEED_INSERT_COUNT
                     ? manager.listNewLocks(owner, claims.insertedKeys)
                     : List.of();
         }
 
         /** Locks the unique keys {@code inserts} with further requests, for as long as the table has room. */
-        private CompletableFuture<@Nullable Void> lockFurtherInserts(List<Access> inserts) {
-            List<Access> locks = inserts.subList(0, LockSets.countFittingLocks(inserts));
+        private CompletableFuture<@Nullable Void> lockFurtherInserts(List<Lock> inserts) {
+            List<Lock> locks = inserts.subList(0, LockSets.countFittingLocks(inserts));
             if (locks.isEmpty() || !manager.hasRoomForOptionalLocks(owner, locks)) {
                 return lockRemainingClaims();
             }
             return acquireLocks(
-                    LockSets.coverAccesses(locks),
+                    LockSets.coverLocks(locks),
                     locks,
                     LockPurpose.EXCLUSION,
                     () -> lockFurtherInserts(inserts.subList(locks.size(), inserts.size())));
         }
 
         private CompletableFuture<@Nullable Void> lockImmediately() {
-            List<Access> locks = LockSets.takeRequest(claims.immediateLocks);
+            List<Lock> locks = LockSets.takeRequest(claims.immediateLocks);
             awaitOrRestart(requestAvailableLocks(locks, locks.size(), Long.MAX_VALUE));
-            List<Access> requested = List.copyOf(claims.immediateLocks);
+            List<Lock> requested = List.copyOf(claims.immediateLocks);
             claims.immediateLocks.clear();
-            requested.forEach(access -> claimRead(access, LockWaitPolicy.NOWAIT));
+            requested.forEach(lock -> claimLock(lock, LockWaitPolicy.NOWAIT));
             return new Confirmation(isExecuting).lockReads();
         }
 
@@ -948,11 +946,10 @@ final class TransactionLocks {
             if (claims.insertedKeys.isEmpty()
                     || settings.getStatementKind() == StatementKind.APPEND
                     || manager.holdsLockInKeyspace(
-                            owner,
-                            Keys.getKeyspaceId(claims.insertedKeys.getFirst().key()))) {
+                            owner, claims.insertedKeys.getFirst().keyspaceId())) {
                 return reserveDelta();
             }
-            List<Access> locks = LockSets.coverAccesses(claims.insertedKeys.subList(0, 1));
+            List<Lock> locks = LockSets.coverLocks(claims.insertedKeys.subList(0, 1));
             return settings.getStatementKind().isAppend() && tryOmitWait(locks)
                     ? reserveDelta()
                     : acquireLocks(locks, locks, LockPurpose.PROGRESS, this::reserveDelta);
@@ -967,8 +964,8 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> lockImplicitly() {
-            List<Access> keys = hasLockedReads ? claims.writtenKeys : concat(claims.readKeys, claims.writtenKeys);
-            List<Access> ranges = hasLockedReads ? List.of() : claims.ranges;
+            List<Lock> keys = hasLockedReads ? writtenKeys : concat(claims.readKeys, writtenKeys);
+            List<Lock> ranges = hasLockedReads ? List.of() : claims.ranges;
             if ((hasLockedReads && !weakLocks.isEmpty())
                     || (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty())) {
                 return lockDeferredParents();
@@ -983,8 +980,8 @@ final class TransactionLocks {
             if (isFree && !isContended) {
                 return keepsLocks ? lockDeferredParents() : completeConfirmation();
             }
-            List<Access> locks = LockSets.coverAccesses(
-                    concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
+            List<Lock> locks =
+                    LockSets.coverLocks(concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
             if (isFree || !isOnlyStatement || hasAwaitedHolders || hasLockedReads || isExecuting || !restartAllowed) {
                 return acquireLocks(addReferences(locks), keys, LockPurpose.PROGRESS, this::lockDeferredParents);
             }
@@ -1039,7 +1036,9 @@ final class TransactionLocks {
             certifyExaminedRows();
             List<Access> accesses = snapshot.isUnverified()
                     ? statement.getAccesses()
-                    : concat(concat(reads, claims.writtenKeys), concat(claims.currentReads, claims.definitionReads));
+                    : concat(
+                            concat(listLockedReads(), claims.writtenKeys),
+                            concat(claims.currentReads, claims.definitionReads));
             boolean addsPlainReads = claims.hasCurrentPlainReads && restartAllowed && !snapshot.isUnverified();
             CompletableFuture<Boolean> check =
                     snapshot.checkCurrent(addsPlainReads ? concat(accesses, listPlainReads()) : accesses);
@@ -1054,13 +1053,24 @@ final class TransactionLocks {
             });
         }
 
+        /** The global lock reads nothing. */
+        private List<Access> listLockedReads() {
+            List<Access> accesses = new ArrayList<>(lockedPlainReads);
+            for (Lock lock : reads) {
+                if (lock.resource() != Lock.Resource.GLOBAL) {
+                    accesses.add(lock.toAccess());
+                }
+            }
+            return accesses;
+        }
+
         /** See {@link ExaminedRows}. It precedes the validation, which finds a writer that has committed meanwhile. */
         private void certifyExaminedRows() {
             List<Access> examined = claims.examinedReads;
             if (examined.isEmpty()) {
                 return;
             }
-            ExaminedRows.listLockedReads(examined, manager.listWriteLocks(owner, examined))
+            ExaminedRows.listLockedReads(examined, manager.listWriteLocks(owner, LockSets.toLocks(examined)))
                     .forEach(statement::certifyRead);
             if (statement.hasWrites()) {
                 // A writer that no validation finds may in turn have missed the writes of this transaction.
@@ -1074,14 +1084,14 @@ final class TransactionLocks {
 
         /** Returns whether the snapshot lacks a child of a locked parent, and can move so that later reads include it. */
         private boolean canAdvancePastChild() {
-            List<Access> locks =
+            List<Lock> locks =
                     settings.excludesReferences() && promisesReads ? concat(reads, deferredLocks) : deferredLocks;
             if (locks.isEmpty() || !restartAllowed) {
                 return false;
             }
             ConflictWindow window = services.appliedState().getWindow();
             long seqno = snapshot.getCurrent().getSeqno();
-            Predicate<Access> hasNewChild = lock -> ReferenceLocks.isParentLock(lock)
+            Predicate<Lock> hasNewChild = lock -> lock.mode() == RowLockMode.PARENT
                     && CascadeGuard.mayHaveConflict(CascadeGuard.createParentDeletion(lock), window, seqno);
             return staleExecutionCount < MAX_STALE_EXECUTION_COUNT
                     && locks.stream().anyMatch(hasNewChild)
@@ -1094,7 +1104,7 @@ final class TransactionLocks {
          * further changes could starve locks its definitions instead.
          */
         CompletableFuture<@Nullable Void> restartOnLatestDefinitions() {
-            List<Access> releasedLocks = provisionalLocks;
+            List<Lock> releasedLocks = provisionalLocks;
             provisionalLocks = List.of();
             TransactionSnapshot.Step restart = () -> {
                 throw restartStaleStatement();
@@ -1102,7 +1112,7 @@ final class TransactionLocks {
             outdatedDefinitionCount++;
             if (restartAllowed
                     && (claims.rowCount > LARGE_ROW_COUNT || outdatedDefinitionCount >= MAX_STALE_EXECUTION_COUNT)) {
-                definitionLocks = LockSets.coverAccesses(claims.definitionReads);
+                definitionLocks = LockSets.coverLocks(LockSets.toLocks(claims.definitionReads));
                 return acquireLocks(definitionLocks, List.of(), releasedLocks, LockPurpose.PROGRESS, restart);
             }
             return continueAfter(
@@ -1131,8 +1141,8 @@ final class TransactionLocks {
 
         /** Acquires {@code locks} instead of the provisional ones, which an unfinished execution may yet need. */
         private CompletableFuture<@Nullable Void> replaceLocks(
-                List<Access> locks, List<Access> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
-            List<Access> heldLocks = provisionalLocks.isEmpty()
+                List<Lock> locks, List<Lock> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
+            List<Lock> heldLocks = provisionalLocks.isEmpty()
                     ? provisionalLocks
                     : provisionalLocks.stream()
                             .filter(lock -> manager.getAvailability(owner, lock) == Availability.HELD)
@@ -1144,14 +1154,14 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> acquireLocks(
-                List<Access> locks, List<Access> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
+                List<Lock> locks, List<Lock> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
             return acquireLocks(locks, keys, List.of(), purpose, nextStep);
         }
 
         private CompletableFuture<@Nullable Void> acquireLocks(
-                List<Access> locks,
-                List<Access> keys,
-                List<Access> replacedLocks,
+                List<Lock> locks,
+                List<Lock> keys,
+                List<Lock> replacedLocks,
                 LockPurpose purpose,
                 TransactionSnapshot.Step nextStep) {
             if (!locks.isEmpty() && settings.getStatementKind() == StatementKind.BACKGROUND) {
@@ -1160,7 +1170,7 @@ final class TransactionLocks {
                     return acquireWithoutQueueing(locks, nextStep);
                 }
                 if (locks.size() > 1) {
-                    List<Access> awaited =
+                    List<Lock> awaited =
                             manager.listBlocked(owner, locks).stream().limit(1).toList();
                     return acquireLocks(awaited, keys, purpose, () -> acquireWithoutQueueing(locks, nextStep));
                 }
@@ -1175,7 +1185,7 @@ final class TransactionLocks {
 
         /** A request that queues holds its earlier locks until its timeout is known, and a client could close a cycle. */
         private CompletableFuture<@Nullable Void> acquireWithoutQueueing(
-                List<Access> locks, TransactionSnapshot.Step nextStep) {
+                List<Lock> locks, TransactionSnapshot.Step nextStep) {
             hasBarrier = true;
             return continueAfter(
                     snapshot.recordBarrier(manager.requestAvailableLocks(owner, locks, locks.size(), Long.MAX_VALUE)),
@@ -1213,10 +1223,11 @@ final class TransactionLocks {
             return plainReads;
         }
 
-        private boolean isContended(List<Access> accesses) {
-            for (int index = 0; index < accesses.size(); index++) {
-                Access access = accesses.get(index);
-                if (access.kind() != AccessKind.DELTA && services.contention().isContended(access.getContentionKey())) {
+        private boolean isContended(List<Lock> locks) {
+            for (int index = 0; index < locks.size(); index++) {
+                Lock lock = locks.get(index);
+                if (lock.mode() != RowLockMode.INCREMENT
+                        && services.contention().isContended(lock.toAccess().getContentionKey())) {
                     return true;
                 }
             }

@@ -12,6 +12,8 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.AccessSet;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.RowLockMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -282,10 +284,10 @@ final class TransactionTable {
     }
 
     /** Returns whether an access of the key of {@code lock} may rely on that lock. */
-    boolean needsLock(Access lock) {
+    boolean needsLock(Lock lock) {
         TableEntry entry = getEntry(lock.key());
         return Arrays.stream(AccessKind.values())
-                .filter(kind -> lock.kind() == AccessKind.REFERENCE
+                .filter(kind -> lock.mode() == RowLockMode.REFERENCE
                         ? kind == AccessKind.REFERENCE
                         : kind != AccessKind.READ && kind != AccessKind.SNAPSHOT_READ)
                 .anyMatch(kind -> findAccessIndex(entry, kind) != TableEntry.NO_ACCESS);

@@ -2,10 +2,9 @@ package io.blipdb.replication.transaction;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.lock.InsertLocks;
-import io.blipdb.replication.lock.ReferenceLocks;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.RowLockMode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +23,7 @@ final class UndoneInserts {
     private final List<byte[]> undoneKeys = new ArrayList<>();
 
     /** Those that the transaction may hold without a need. */
-    private final Set<Access> unusedLocks = new LinkedHashSet<>();
+    private final Set<Lock> unusedLocks = new LinkedHashSet<>();
 
     void recordReference(byte[] key, int statementStartWriteCount) {
         references.add(new Reference(key, statementStartWriteCount));
@@ -55,9 +54,9 @@ final class UndoneInserts {
             TableEntry entry = table.getEntry(key);
             if (entry.write == null) {
                 entries.add(entry);
-                unusedLocks.add(InsertLocks.createInsertLock(key));
+                unusedLocks.add(Lock.ofInsert(key));
                 // An implicit lock has this form, also after it was made explicit.
-                unusedLocks.add(entry.createAccess(AccessKind.EXCLUSIVE, ColumnMask.ALL));
+                unusedLocks.add(Lock.ofKey(key, RowLockMode.EXCLUSIVE));
             }
         }
         undoneKeys.clear();
@@ -71,7 +70,7 @@ final class UndoneInserts {
         while (!references.isEmpty() && references.getLast().writeCount() >= table.getWriteCount()) {
             byte[] key = references.removeLast().key();
             entries.add(table.getEntry(key));
-            unusedLocks.add(ReferenceLocks.createReferenceLock(key));
+            unusedLocks.add(Lock.ofKey(key, RowLockMode.REFERENCE));
         }
         convertAccesses(table, entries, AccessKind.REFERENCE, readKind);
     }
@@ -91,11 +90,11 @@ final class UndoneInserts {
     }
 
     /** Returns the locks of the converted accesses, except those that another access in {@code table} needs. */
-    List<Access> takeUnusedLocks(TransactionTable table) {
+    List<Lock> takeUnusedLocks(TransactionTable table) {
         if (unusedLocks.isEmpty()) {
             return List.of();
         }
-        List<Access> locks =
+        List<Lock> locks =
                 unusedLocks.stream().filter(lock -> !table.needsLock(lock)).toList();
         unusedLocks.clear();
         return locks;

@@ -116,7 +116,7 @@ class ReleasedVerdictsTest {
         assertThat(state.position().seqno()).isEqualTo(getLastSeqno());
         hasher.putLong(state.certifier().getRunningHash());
         // Release 0.3.0 writes the holders in any order.
-        hasher.putBytes(new ReleasedLockTable(state.lockTable(), 0).encode());
+        hasher.putBytes(new ReleasedLockTable(state.lockTable().get(), 0).encode());
         try (StoreSnapshot snapshot = store.createSnapshot();
                 StoreCursor cursor = snapshot.scan(Keys.getKeyspaceStart(0), Keys.getKeyspaceEnd(200), false, false)) {
             while (cursor.next()) {

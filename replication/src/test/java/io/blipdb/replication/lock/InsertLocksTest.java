@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
-import io.blipdb.replication.certification.Access;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,12 +16,11 @@ class InsertLocksTest {
     @Test
     void simultaneousLargeInsertsDoNotLockTheirWholeIndex() {
         List<LockEvent> events = new ArrayList<>();
-        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, (_, event) -> events.add(event));
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, (_, event) -> events.add(event));
 
         for (int id = 1; id <= IMPORT_COUNT; id++) {
-            List<Access> locks = IntStream.range(id * LockSets.MAX_LOCK_COUNT, (id + 1) * LockSets.MAX_LOCK_COUNT)
-                    .mapToObj(key -> InsertLocks.createInsertLock(
-                            Bytes.concat(Keys.getKeyspaceStart(100), Ints.toByteArray(key))))
+            List<Lock> locks = IntStream.range(id * LockSets.MAX_LOCK_COUNT, (id + 1) * LockSets.MAX_LOCK_COUNT)
+                    .mapToObj(key -> Lock.ofInsert(Bytes.concat(Keys.getKeyspaceStart(100), Ints.toByteArray(key))))
                     .toList();
             table.applyCommand(
                     new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks), 0, id, (_, _) -> false);
@@ -30,7 +28,7 @@ class InsertLocksTest {
 
         assertThat(events).hasSize(IMPORT_COUNT).hasOnlyElementsOfType(LockEvent.Answered.class);
         assertThat(table.getHolders().stream()
-                        .mapToInt(holder -> holder.grantedLocks.size())
+                        .mapToInt(LockHolder::getLockCount)
                         .sum())
                 .isEqualTo(50_000);
     }

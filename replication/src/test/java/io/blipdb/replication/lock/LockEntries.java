@@ -12,7 +12,11 @@ public final class LockEntries {
     public static byte[] encodeAcquisitions(Map<Long, Access> lockByTransactionId) {
         return LockEntryFormat.encodeEntry(lockByTransactionId.entrySet().stream()
                 .<LockCommand>map(lock -> new LockCommand.Acquire(
-                        lock.getKey(), 1, new OwnerIdentity(lock.getKey(), 1), false, List.of(lock.getValue())))
+                        lock.getKey(),
+                        1,
+                        new OwnerIdentity(lock.getKey(), 1),
+                        false,
+                        List.of(Lock.of(lock.getValue()))))
                 .toList());
     }
 }

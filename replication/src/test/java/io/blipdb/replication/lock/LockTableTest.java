@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.sun.management.ThreadMXBean;
-import io.blipdb.replication.ColumnMask;
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.lang.management.ManagementFactory;
@@ -38,7 +36,7 @@ class LockTableTest {
             var restarted = new LockTable(BUCKET_COUNT, NO_LISTENER);
             for (int seqno = 1; seqno <= 30; seqno++) {
                 LockCommand command = createRandomCommand(random, seqno, round % 2 == 0 ? 3 : 30);
-                restarted = LockTable.decode(restarted.encode(), BUCKET_COUNT, NO_LISTENER);
+                restarted = restartTable(restarted, BUCKET_COUNT);
                 applyCommand(table, command);
                 applyCommand(restarted, command);
                 assertThat(hasConflictingGrants(table)).as("round %s", round).isFalse();
@@ -63,13 +61,12 @@ class LockTableTest {
             byte[] end = !hasRanges || random.nextInt(3) > 0
                     ? null
                     : Bytes.concat(prefix, Ints.toByteArray(from + 1 + random.nextInt(9)));
-            var access =
-                    new Access(AccessKind.EXCLUSIVE, Bytes.concat(prefix, Ints.toByteArray(from)), end, ColumnMask.ALL);
+            var access = Lock.ofRange(Bytes.concat(prefix, Ints.toByteArray(from)), end, RowLockMode.EXCLUSIVE);
             boolean expected = table.getHolders().stream()
-                    .flatMap(holder -> holder.grantedLocks.stream())
-                    .anyMatch(lock -> access.conflictsAfter(lock.access));
-            table.getQueues().prepareSearch(access);
-            assertThat(table.hasConflict(-1, access, false)).isEqualTo(expected);
+                    .flatMap(holder -> holder.getLocks().stream())
+                    .anyMatch(lock -> access.toAccess().conflictsAfter(lock.toAccess()));
+            table.getRules().granted().prepareSearch(access);
+            assertThat(table.getRules().hasConflictingHolder(-1, access)).isEqualTo(expected);
 
             long id = random.nextInt(300);
             boolean isGrowing = step / 2500 % 2 == 0;
@@ -84,7 +81,7 @@ class LockTableTest {
     @Test
     void concurrentReaderAlwaysSeesALockThatStaysHeld() {
         var table = new SharedLockTable(new LockTable(BUCKET_COUNT, NO_LISTENER));
-        IntFunction<Access> createLock = id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL);
+        IntFunction<Lock> createLock = id -> Lock.ofKey(createKey(id), RowLockMode.EXCLUSIVE);
         table.applyCommands(
                 List.of(new LockCommand.Acquire(-1, 1, OwnerIdentity.NONE, false, List.of(createLock.apply(500)))),
                 0,
@@ -111,8 +108,10 @@ class LockTableTest {
         });
 
         do {
-            assertThat(table.isHeld(-1, createLock.apply(500))).isTrue();
-            assertThat(table.hasConflict(-1, createLock.apply(502))).isFalse();
+            assertThat(new LockTableReader(table).isHeld(-1, createLock.apply(500)))
+                    .isTrue();
+            assertThat(new LockTableReader(table).hasConflict(-1, createLock.apply(502)))
+                    .isFalse();
         } while (!writer.isDone());
         writer.join();
     }
@@ -120,46 +119,46 @@ class LockTableTest {
     @Test
     void keyspaceReturnsToTheHashTableOnceRangesAreNoLongerUsed() {
         var table = new LockTable(BUCKET_COUNT, NO_LISTENER);
-        var range = new Access(AccessKind.EXCLUSIVE, createKey(0), createKey(9), ColumnMask.ALL);
-        Access held = Access.ofKey(AccessKind.EXCLUSIVE, createKey(5), ColumnMask.ALL);
+        var range = Lock.ofRange(createKey(0), createKey(9), RowLockMode.EXCLUSIVE);
+        Lock held = Lock.ofKey(createKey(5), RowLockMode.EXCLUSIVE);
         applyCommand(table, new LockCommand.Acquire(1, 1, OwnerIdentity.NONE, false, List.of(held)));
-        table.getQueues().prepareSearch(range);
-        assertThat(table.hasConflict(2, range, false)).isTrue();
+        table.getRules().granted().prepareSearch(range);
+        assertThat(table.getRules().hasConflictingHolder(2, range)).isTrue();
 
         for (int id = 10; id < 20_000; id++) {
-            List<Access> locks = List.of(Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL));
+            List<Lock> locks = List.of(Lock.ofKey(createKey(id), RowLockMode.EXCLUSIVE));
             applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, true, locks));
         }
 
-        assertThat(table.getQueues().needsPreparation(range)).isTrue();
-        assertThat(table.isHeld(1, held)).isTrue();
+        assertThat(table.getRules().granted().needsScan(range)).isTrue();
+        assertThat(table.getRules().isHeld(1, held)).isTrue();
     }
 
     @Test
     void fullTableGivesALargeTransactionTheWholeKeyspace() {
-        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, NO_LISTENER);
         for (int firstId = 0; firstId < 120_000; firstId += 10_000) {
-            List<Access> locks = IntStream.range(firstId, firstId + 10_000)
-                    .mapToObj(id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL))
+            List<Lock> locks = IntStream.range(firstId, firstId + 10_000)
+                    .mapToObj(id -> Lock.ofKey(createKey(id), RowLockMode.EXCLUSIVE))
                     .toList();
             applyCommand(table, new LockCommand.Acquire(1, firstId, OwnerIdentity.NONE, false, locks));
-            assertThat(locks).allMatch(lock -> table.isHeld(1, lock));
+            assertThat(locks).allMatch(lock -> table.getRules().isHeld(1, lock));
         }
 
-        assertThat(table.findHolder(1).grantedLocks).hasSize(100_001);
+        assertThat(table.findHolder(1).getLocks()).hasSize(100_001);
     }
 
     @Test
     void overlappingRangesAreStoredOnce() {
-        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, NO_LISTENER);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
         for (int id = 1; id <= 1000; id++) {
-            var range = new Access(AccessKind.EXCLUSIVE, createKey(0), createKey(id), ColumnMask.ALL);
+            var range = Lock.ofRange(createKey(0), createKey(id), RowLockMode.EXCLUSIVE);
             applyCommand(table, new LockCommand.Acquire(1, id, OwnerIdentity.NONE, false, List.of(range)));
         }
-        assertThat(table.findHolder(1).grantedLocks).hasSize(1000);
+        assertThat(table.findHolder(1).getLocks()).hasSize(1000);
         applyCommand(table, new LockCommand.Release(1, 0));
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(20 << 20);
@@ -167,53 +166,53 @@ class LockTableTest {
 
     @Test
     void longKeysOfHoldersAndWaitersStayWithinTheByteLimit() {
-        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
-        Access contended = Access.ofKey(AccessKind.EXCLUSIVE, createKey(0), ColumnMask.ALL);
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        Lock contended = Lock.ofKey(createKey(0), RowLockMode.EXCLUSIVE);
         for (int id = 0; id < 30; id++) {
-            List<Access> locks = new ArrayList<>(List.of(contended));
+            List<Lock> locks = new ArrayList<>(List.of(contended));
             locks.addAll(createLongKeyLocks(1 + 500 * id, 500));
-            table = LockTable.decode(table.encode(), LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+            table = restartTable(table, KeyLocks.DEFAULT_BUCKET_COUNT);
             applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
         }
-        assertThat(table.encode().length).isLessThan(9 << 20);
+        assertThat(LockTableFormat.captureTable(table).get().length).isLessThan(9 << 20);
 
         releaseRunningHolders(table);
         applyCommand(table, new LockCommand.Acquire(1, 1, OwnerIdentity.NONE, false, createLongKeyLocks(0, 2500)));
-        assertThat(table.findHolder(1).grantedLocks).hasSize(2500);
+        assertThat(table.findHolder(1).getLocks()).hasSize(2500);
     }
 
     @Test
     void manySmallTransactionsStayWithinTheReserve() {
-        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, NO_LISTENER);
         for (int id = 0; id < 500; id++) {
-            List<Access> locks = createLongKeyLocks(20 * id, 20);
+            List<Lock> locks = createLongKeyLocks(20 * id, 20);
             applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
         }
 
-        assertThat(table.encode().length).isBetween(11 << 20, 13 << 20);
+        assertThat(LockTableFormat.captureTable(table).get().length).isBetween(11 << 20, 13 << 20);
     }
 
     @Test
     void keyThatExceedsARequestLocksItsKeyspace() {
-        Access lock = Access.ofKey(AccessKind.EXCLUSIVE, Arrays.copyOf(createKey(1), 5 << 20), ColumnMask.ALL);
+        Lock lock = Lock.ofKey(Arrays.copyOf(createKey(1), 5 << 20), RowLockMode.EXCLUSIVE);
 
-        assertThat(LockSets.coverAccesses(List.of(lock)))
+        assertThat(LockSets.coverLocks(List.of(lock)))
                 .singleElement()
-                .matches(range -> range.getKeyBytes() == 8 && LockSets.covers(range, lock));
+                .matches(range -> range.getKeyBytes() == 8 && range.covers(lock));
     }
 
-    private static List<Access> createLongKeyLocks(int firstId, int lockCount) {
+    private static List<Lock> createLongKeyLocks(int firstId, int lockCount) {
         return IntStream.range(firstId, firstId + lockCount)
-                .mapToObj(id -> Access.ofKey(AccessKind.EXCLUSIVE, Arrays.copyOf(createKey(id), 3000), ColumnMask.ALL))
+                .mapToObj(id -> Lock.ofKey(Arrays.copyOf(createKey(id), 3000), RowLockMode.EXCLUSIVE))
                 .toList();
     }
 
     private static LockCommand createRandomCommand(Random random, long requestId, int locksPerRange) {
         long id = random.nextInt(8);
-        List<Access> locks = Stream.generate(() -> {
+        List<Lock> locks = Stream.generate(() -> {
                     int from = random.nextInt(6);
                     byte[] end = random.nextInt(locksPerRange) == 0 ? createKey(from + 1 + random.nextInt(3)) : null;
-                    return new Access(KINDS.get(random.nextInt(3)), createKey(from), end, ColumnMask.ALL);
+                    return Lock.ofRange(createKey(from), end, RowLockMode.of(KINDS.get(random.nextInt(3))));
                 })
                 .limit(1 + random.nextInt(2))
                 .toList();
@@ -230,7 +229,7 @@ class LockTableTest {
                 .sorted(Comparator.comparingLong(holder -> holder.transactionId))
                 .map(holder -> {
                     var writer = new BinaryWriter(64);
-                    holder.writeTo(writer);
+                    LockTableFormat.captureHolder(holder).writeTo(writer);
                     return writer.toByteArray();
                 })
                 .toList();
@@ -240,32 +239,38 @@ class LockTableTest {
         table.applyCommand(command, (int) command.transactionId() % 3, 1, (_, _) -> false);
     }
 
+    private static LockTable restartTable(LockTable table, int bucketCount) {
+        var restarted = new LockTable(bucketCount, NO_LISTENER);
+        LockTableFormat.restoreTable(
+                restarted, LockTableFormat.captureTable(table).get());
+        return restarted;
+    }
+
+    private record Grant(LockHolder holder, Lock lock) {}
+
     private static boolean hasConflictingGrants(LockTable table) {
-        List<Lock> granted = table.getHolders().stream()
-                .flatMap(holder -> holder.grantedLocks.stream())
+        List<Grant> grants = table.getHolders().stream()
+                .flatMap(holder -> holder.getLocks().stream().map(lock -> new Grant(holder, lock)))
                 .toList();
-        return granted.stream()
-                .anyMatch(first -> granted.stream()
+        return grants.stream()
+                .anyMatch(first -> grants.stream()
                         .anyMatch(second -> !first.holder.equals(second.holder)
-                                && first.access.conflictsAfter(second.access)
+                                && first.lock.toAccess().conflictsAfter(second.lock.toAccess())
                                 && !isPassed(table, first, second)
                                 && !isPassed(table, second, first)));
     }
 
     /** Only a holder of the same counter may pass an increment lock, which then must not count as held. */
-    private static boolean isPassed(LockTable table, Lock increment, Lock upgrade) {
-        return increment.mode == RowLockMode.INCREMENT
-                && increment.access.end() == null
-                && upgrade.holder.findLock(lock -> Arrays.compareUnsigned(lock.key(), increment.access.key()) <= 0
-                                && LockSets.covers(lock, increment.access)
-                                && !lock.equals(upgrade.access))
-                        != null
-                && !table.isHeld(increment.holder.transactionId, increment.access);
+    private static boolean isPassed(LockTable table, Grant increment, Grant upgrade) {
+        return increment.lock.mode() == RowLockMode.INCREMENT
+                && increment.lock.end() == null
+                && upgrade.holder.findLock(lock -> lock.covers(increment.lock) && !lock.equals(upgrade.lock)) != null
+                && !table.getRules().isHeld(increment.holder.transactionId, increment.lock);
     }
 
     private static void releaseRunningHolders(LockTable table) {
         table.getHolders().stream()
-                .filter(holder -> holder.awaitedLock == null)
+                .filter(holder -> holder.queuedRequest == null)
                 .findFirst()
                 .ifPresent(holder -> {
                     applyCommand(table, new LockCommand.Release(holder.transactionId, 0));

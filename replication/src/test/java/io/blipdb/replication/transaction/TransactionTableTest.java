@@ -15,6 +15,7 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.lock.Lock;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,10 +101,10 @@ class TransactionTableTest {
         var claims = new StatementClaims();
         TableEntry promised = table.getEntry(createKey(1));
         TableEntry unpromised = table.getEntry(createKey(2));
-        claims.addRead(promised, createAccess(SHARED, 1));
+        claims.addRead(promised, Lock.of(createAccess(SHARED, 1)));
         claims.recordPromise();
         claims.clear();
-        claims.addRead(unpromised, createAccess(EXCLUSIVE, 2));
+        claims.addRead(unpromised, Lock.of(createAccess(EXCLUSIVE, 2)));
         assertThat(claims.isLocked(unpromised, WRITE)).isTrue();
         claims.clear();
 

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class RowLockGuard {
     private final TransactionManager manager;
+    private final boolean isGlobal;
     private final Duration timeout;
     private final Consumer<Duration> sleeper;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -32,9 +33,13 @@ final class RowLockGuard {
     /** The keyspaces that the latest attempt has locked. */
     private Map<Integer, LockMode> modesByKeyspaceId = Map.of();
 
-    /** {@code sleeper} throws if the statement is interrupted. */
-    RowLockGuard(TransactionManager manager, Duration timeout, Consumer<Duration> sleeper) {
+    /**
+     * @param isGlobal whether it takes the global lock instead of locks on the tables
+     * @param sleeper throws if the statement is interrupted
+     */
+    RowLockGuard(TransactionManager manager, boolean isGlobal, Duration timeout, Consumer<Duration> sleeper) {
         this.manager = manager;
+        this.isGlobal = isGlobal;
         this.timeout = timeout;
         this.sleeper = sleeper;
     }
@@ -56,7 +61,11 @@ final class RowLockGuard {
                     guard,
                     future -> BlockingTransactions.awaitInterruptibly(future, () -> sleeper.accept(Duration.ZERO)),
                     _ -> {
-                        modesByKeyspaceId.forEach(guard::lockKeyspace);
+                        if (isGlobal) {
+                            guard.lockGlobally();
+                        } else {
+                            modesByKeyspaceId.forEach(guard::lockKeyspace);
+                        }
                         return true;
                     });
             hasLocks = true;
@@ -73,13 +82,14 @@ final class RowLockGuard {
     }
 
     /**
-     * Returns whether the running attempt has the locks for {@code uses} in {@code catalog}. A table may have been created,
-     * copied or renamed while it waited.
+     * Returns whether the running attempt has the locks for {@code uses} in {@code catalog}. A table may have been copied,
+     * truncated or renamed while it waited.
      */
     boolean coversUses(List<TableUse> uses, Catalog catalog) {
-        return modesByKeyspaceId
-                .entrySet()
-                .containsAll(chooseLocks(uses, catalog).entrySet());
+        return isGlobal
+                || modesByKeyspaceId
+                        .entrySet()
+                        .containsAll(chooseLocks(uses, catalog).entrySet());
     }
 
     /** The holder of a WRITE lock may change the table's keys, for which it needs the secondary indexes too. */

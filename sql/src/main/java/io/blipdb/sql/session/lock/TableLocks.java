@@ -73,7 +73,7 @@ public final class TableLocks {
             return true;
         }
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
-        var guard = new RowLockGuard(catalogs.manager(), timeout, sleeper);
+        var guard = new RowLockGuard(catalogs.manager(), /* isGlobal= */ false, timeout, sleeper);
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's global lock.
             return (globalRow.hasLocks() || turn.awaitTurn(uses, timeout, sleeper))
@@ -151,7 +151,7 @@ public final class TableLocks {
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */
     public boolean acquireGlobalReadLock(Duration timeout, Consumer<Duration> sleeper) {
         List<String> rowNames = List.of(getRowName(new TableUse(ALL_TABLES, false)));
-        var guard = new RowLockGuard(catalogs.manager(), timeout, sleeper);
+        var guard = new RowLockGuard(catalogs.manager(), /* isGlobal= */ true, timeout, sleeper);
         try (var turn = new TableLockTurn(catalogs.manager())) {
             return turn.awaitTurn(List.of(new TableUse(ALL_TABLES, true)), timeout, sleeper)
                     && globalRow.acquireLocks(

@@ -167,6 +167,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void lockGlobally() {
+        replicated.lockGlobally();
+    }
+
+    @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
         return isTemporary(key) || replicated.lockRow(key, mode, waitPolicy);
     }

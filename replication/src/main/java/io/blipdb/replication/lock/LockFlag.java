@@ -1,0 +1,21 @@
+package io.blipdb.replication.lock;
+
+/** What sets a {@link Lock} apart from others of its mode. The declaration order is part of the log's format. */
+public enum LockFlag {
+    NONE,
+    /** The holder has inserted the key, so a locking read can tell the row from a locked absent key. */
+    INSERTED,
+    /**
+     * The update lock of a plain read that locks nothing in InnoDB. It covers no other lock, and ends when its holder
+     * waits, or when a request that cannot wait needs its key.
+     */
+    PREEMPTIBLE,
+    /** It ends when it is granted. */
+    WAIT_ONLY,
+    /** Like WAIT_ONLY, on a table. It waits for the table locks that would exclude a row lock of its mode. */
+    INTENTION;
+
+    boolean endsAtGrant() {
+        return this == WAIT_ONLY || this == INTENTION;
+    }
+}

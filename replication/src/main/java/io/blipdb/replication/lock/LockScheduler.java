@@ -1,0 +1,333 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.certification.Access;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** Grants, queues and releases the locks of a {@link LockTable}, and breaks the cycles among its waiters. */
+final class LockScheduler {
+    private final LockRules rules;
+    private final GrantedLocks granted;
+    private final WaitQueues queues;
+    private final LockCapacity capacity;
+    private final LockTable.Listener listener;
+
+    /** The requests that the current change may have unblocked. */
+    private final NavigableSet<QueuedRequest> grantCandidates = new TreeSet<>(QueuedRequest.QUEUE_ORDER);
+
+    /** Of the queued requests so far. */
+    long arrivalCount;
+
+    private long seqno;
+
+    LockScheduler(LockRules rules, LockCapacity capacity, LockTable.Listener listener) {
+        this.rules = rules;
+        this.granted = rules.granted();
+        this.queues = rules.queues();
+        this.capacity = capacity;
+        this.listener = listener;
+    }
+
+    /** Starts the change at {@code changeSeqno}, which {@link #grantWaiters} ends. */
+    void beginChange(long changeSeqno) {
+        seqno = changeSeqno;
+    }
+
+    void grantWaiters() {
+        for (QueuedRequest request = grantCandidates.pollFirst();
+                request != null;
+                request = grantCandidates.pollFirst()) {
+            if (request.equals(request.holder.queuedRequest) && !rules.isBlocked(request)) {
+                grantRequest(request);
+                acquireEach(request.holder, request.remainingLocks, List.of());
+            }
+        }
+    }
+
+    void acquireLocks(LockHolder holder, LockCommand.Acquire request) {
+        cancelWait(holder);
+        holder.requestId = request.requestId();
+        holder.isInstant = request.isInstant() && !holder.hasLocks();
+        acquireEach(holder, capacity.fitRequest(holder, request.locks()), request.releasedLocks());
+    }
+
+    /** Returns the answer. {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
+    LockEvent takeAvailableLocks(
+            LockHolder holder, LockCommand.TryAcquire request, BiPredicate<Access, Long> changedSince) {
+        long id = holder.transactionId;
+        int grantedCount = 0;
+        boolean lacksCapacity = false;
+        // A waiter that passed a scan could close a cycle that nobody looks for.
+        boolean passesScans = holder.queuedRequest == null;
+        if (holder.queuedRequest != null) {
+            // An increment lock can turn its wait into an upgrade.
+            grantCandidates.add(holder.queuedRequest);
+        }
+        for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
+            Lock lock = request.locks().get(index);
+            granted.prepareSearch(lock);
+            Lock tableWait = rules.findTableWait(holder, lock);
+            if (tableWait != null && !rules.isUnavailable(id, lock)) {
+                return new LockEvent.TableLocked(id, request.requestId(), tableWait);
+            }
+            boolean isAvailable = !rules.mayHaveLock(lock)
+                    || (passesScans ? tryPreemptLocks(id, lock) : !rules.hasConflict(id, lock));
+            boolean isHeld = rules.isHeld(id, lock);
+            if ((!isAvailable && !isHeld)
+                    || rules.hasConflictingHolder(id, lock)
+                    || changedSince.test(lock.toAccess(), request.sinceSeqno())) {
+                continue;
+            }
+            if (isHeld) {
+                grantedCount++;
+            } else if (capacity.hasRoom(holder, List.of(lock))) {
+                grantLock(holder, lock);
+                grantedCount++;
+            } else {
+                lacksCapacity = true;
+            }
+        }
+        return lacksCapacity && grantedCount < request.maxCount()
+                ? new LockEvent.TableFull(id, request.requestId())
+                : new LockEvent.Answered(id, request.requestId(), true);
+    }
+
+    void removeHolder(LockHolder holder) {
+        releaseAll(holder);
+        rules.holders().removeHolder(holder);
+    }
+
+    void releaseAll(LockHolder holder) {
+        cancelWait(holder);
+        releaseIndexes(holder, _ -> true);
+    }
+
+    void releaseLocks(LockHolder holder, Predicate<Lock> isReleased) {
+        List<Lock> locks = holder.getLocks();
+        releaseIndexes(holder, index -> isReleased.test(locks.get(index)));
+    }
+
+    void cancelWait(LockHolder holder) {
+        QueuedRequest request = holder.queuedRequest;
+        if (request != null) {
+            removeRequest(request);
+            request.awaitedLocks.forEach(lock -> queues.collectUnblocked(lock, grantCandidates));
+        }
+    }
+
+    /** Adds a lock that was granted before, without a check for conflicts. */
+    void addLock(LockHolder holder, Lock lock) {
+        granted.addLock(holder, lock);
+        capacity.changeUsage(1, lock.getKeyBytes());
+    }
+
+    void addRequest(QueuedRequest request) {
+        queues.addRequest(request);
+        capacity.changeUsage(request, 1);
+    }
+
+    private void acquireEach(LockHolder holder, List<Lock> locks, List<Lock> releasedLocks) {
+        for (int index = 0, endIndex; index < locks.size(); index = endIndex) {
+            endIndex = findEndOfGroup(locks, index);
+            if (endIndex == index + 1 && tryAcquireLock(holder, locks.get(index))) {
+                continue;
+            }
+            List<Lock> missingLocks = locks.subList(index, endIndex).stream()
+                    .filter(lock -> !rules.isHeld(holder.transactionId, lock))
+                    .toList();
+            // The copy keeps a view from retaining the whole request.
+            QueuedRequest request =
+                    enqueueRequest(holder, missingLocks, List.copyOf(locks.subList(endIndex, locks.size())));
+            if (rules.isBlocked(request)) {
+                releaseUnneededLocks(holder, releasedLocks, locks.subList(0, index));
+                beginWait(request);
+                return;
+            }
+            grantRequest(request);
+        }
+        releaseUnneededLocks(holder, releasedLocks, locks);
+        holder.grantSeqno = seqno;
+        if (holder.isInstant) {
+            removeHolder(holder);
+        }
+        listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
+    }
+
+    /** Returns the end of the {@code locks} from {@code startIndex} that are granted together. */
+    private static int findEndOfGroup(List<Lock> locks, int startIndex) {
+        int endIndex = startIndex + 1;
+        while (locks.get(startIndex).isTableLock()
+                && endIndex < locks.size()
+                && locks.get(endIndex).isTableLock()) {
+            endIndex++;
+        }
+        return endIndex;
+    }
+
+    private boolean tryAcquireLock(LockHolder holder, Lock lock) {
+        granted.prepareSearch(lock);
+        if (rules.mayHaveLock(lock)) {
+            long id = holder.transactionId;
+            if (rules.isHeld(id, lock)) {
+                return true;
+            }
+            // An escrow excludes nobody whom the holder's increment lock does not.
+            if (rules.hasConflict(id, lock)
+                    && (lock.escrow() == null
+                            || lock.flag().endsAtGrant()
+                            || !rules.isHeld(id, lock.withEscrow(null)))) {
+                return false;
+            }
+        }
+        if (!lock.flag().endsAtGrant()) {
+            grantLock(holder, lock);
+        }
+        return true;
+    }
+
+    private QueuedRequest enqueueRequest(LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks) {
+        long[] rank = {0};
+        for (Lock lock : awaitedLocks) {
+            rank[0] = Math.max(rank[0], queues.chooseRank(holder.memberId, lock));
+            // A node whose waiter has just had its turn queues for the next one.
+            var _ = granted.hasConflict(lock, (other, _) -> {
+                rank[0] = Math.max(rank[0], other.grantRank + (other.memberId == holder.memberId ? 1 : 0));
+                return false;
+            });
+        }
+        var request = new QueuedRequest(holder, awaitedLocks, remainingLocks, rank[0], ++arrivalCount);
+        addRequest(request);
+        if (queues.hasPredecessor(request) && !findCycle(request).isEmpty()) {
+            queues.passWaiters(request);
+        }
+        return request;
+    }
+
+    private void beginWait(QueuedRequest request) {
+        LockHolder holder = request.holder;
+        releasePreemptibleLock(holder);
+        for (List<WaitForGraph.Edge> cycle = findCycle(request); !cycle.isEmpty(); cycle = findCycle(request)) {
+            breakCycle(cycle);
+            if (holder.queuedRequest == null) {
+                return;
+            }
+        }
+        // Upgrades now pass these; see QueuedRequest.waitsForGrant.
+        for (int index = 0; index < holder.getLockCount(); index++) {
+            if (queues.mayHaveRequest(holder, index) && QueuedRequest.isPassable(holder.getLock(index))) {
+                queues.forEachConflict(holder.getLock(index), grantCandidates::add);
+            }
+        }
+        listener.onEvent(
+                holder.memberId,
+                new LockEvent.Queued(holder.transactionId, request.awaitedLocks.getFirst(), holder.isInstant));
+    }
+
+    /** Without granted locks, whoever waits behind a new request waits for the same holders, so no cycle depends on it. */
+    private List<WaitForGraph.Edge> findCycle(QueuedRequest request) {
+        return request.holder.hasLocks() ? new WaitForGraph(queues).findCycle(request) : List.of();
+    }
+
+    /**
+     * Lets a request of {@code cycle} pass the waiters in its queue. If each waits for a granted lock, it fails the request of a
+     * statement that locks tables, which repeats it, or else the request that has closed the cycle.
+     */
+    private void breakCycle(List<WaitForGraph.Edge> cycle) {
+        for (WaitForGraph.Edge edge : cycle) {
+            if (edge.isSoft()) {
+                queues.passWaiters(edge.waiter());
+                grantCandidates.add(edge.waiter());
+                return;
+            }
+        }
+        QueuedRequest victim = cycle.stream()
+                .map(WaitForGraph.Edge::waiter)
+                .filter(request -> request.awaitedLocks.getFirst().isTableLock()
+                        || request.holder.findLock(Lock::isTableLock) != null)
+                .findFirst()
+                .orElse(cycle.getFirst().waiter());
+        LockHolder holder = victim.holder;
+        cancelWait(holder);
+        listener.onEvent(
+                holder.memberId,
+                new LockEvent.Deadlocked(holder.transactionId, holder.requestId, victim.awaitedLocks.getFirst()));
+    }
+
+    /** Returns false if {@code lock} is unavailable, and otherwise ends the preemptible locks of others on it. */
+    private boolean tryPreemptLocks(long transactionId, Lock lock) {
+        if (rules.isUnavailable(transactionId, lock)) {
+            return false;
+        }
+        List<LockHolder> preempted = new ArrayList<>();
+        var _ = granted.hasConflict(lock, (other, _) -> other.transactionId != transactionId && !preempted.add(other));
+        preempted.forEach(this::releasePreemptibleLock);
+        return true;
+    }
+
+    /** A transaction requests such a lock only as its first. */
+    private void releasePreemptibleLock(LockHolder holder) {
+        if (holder.hasLocks() && holder.getLock(0).flag() == LockFlag.PREEMPTIBLE) {
+            releaseIndexes(holder, index -> index == 0);
+        }
+    }
+
+    /** Releases those of {@code releasedLocks} that cover none of {@code keptLocks}. */
+    private void releaseUnneededLocks(LockHolder holder, List<Lock> releasedLocks, List<Lock> keptLocks) {
+        if (releasedLocks.isEmpty()) {
+            return;
+        }
+        Set<Lock> unneededLocks = new HashSet<>(releasedLocks);
+        for (Lock kept : keptLocks) {
+            var _ = granted.hasCoveringLock(holder, kept, (_, lock) -> {
+                unneededLocks.remove(lock);
+                return false;
+            });
+        }
+        releaseLocks(holder, unneededLocks::contains);
+    }
+
+    private void releaseIndexes(LockHolder holder, IntPredicate isReleased) {
+        int oldCount = holder.getLockCount();
+        long oldBytes = holder.getKeyBytes();
+        for (int index = 0; index < oldCount; index++) {
+            if (queues.mayHaveRequest(holder, index) && isReleased.test(index)) {
+                queues.collectUnblocked(holder.getLock(index), grantCandidates);
+            }
+        }
+        granted.removeLocks(holder, isReleased);
+        capacity.changeUsage(holder.getLockCount() - oldCount, holder.getKeyBytes() - oldBytes);
+    }
+
+    private void grantRequest(QueuedRequest request) {
+        LockHolder holder = request.holder;
+        holder.grantRank = Math.max(holder.grantRank, request.rank);
+        for (Lock lock : request.awaitedLocks) {
+            if (lock.flag().endsAtGrant()) {
+                cancelWait(holder);
+                return;
+            }
+            grantLock(holder, lock);
+        }
+        removeRequest(request);
+    }
+
+    private void removeRequest(QueuedRequest request) {
+        queues.removeRequest(request);
+        capacity.changeUsage(request, -1);
+    }
+
+    private void grantLock(LockHolder holder, Lock lock) {
+        if (!holder.hasLocks()) {
+            holder.firstGrantSeqno = seqno;
+        }
+        holder.grantSeqno = seqno;
+        addLock(holder, lock);
+    }
+}

@@ -1,0 +1,70 @@
+package io.blipdb.replication.lock;
+
+import java.util.Comparator;
+import java.util.List;
+
+/** The part of a {@link LockCommand.Acquire} that has yet to be granted. */
+final class QueuedRequest {
+    static final Comparator<QueuedRequest> QUEUE_ORDER = (first, second) -> first.rank != second.rank
+            ? Long.compare(first.rank, second.rank)
+            : Long.compare(first.arrivalNumber, second.arrivalNumber);
+
+    final LockHolder holder;
+
+    /** One lock, or consecutive table locks. Those are granted together, so their requester holds none while it waits. */
+    final List<Lock> awaitedLocks;
+
+    /** The locks that follow {@link #awaitedLocks}. */
+    final List<Lock> remainingLocks;
+
+    /** Nodes take turns in a queue: the waiters of one node have consecutive ranks. */
+    final long rank;
+
+    final long arrivalNumber;
+
+    /** Set where waiting behind the other waiters would be a deadlock, as for the upgrade of a shared lock. */
+    boolean passesWaiters;
+
+    QueuedRequest(
+            LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank, long arrivalNumber) {
+        this.holder = holder;
+        this.awaitedLocks = awaitedLocks;
+        this.remainingLocks = remainingLocks;
+        this.rank = rank;
+        this.arrivalNumber = arrivalNumber;
+    }
+
+    /** Returns whether another transaction may be granted a conflicting lock beside {@code lock}. */
+    static boolean isPassable(Lock lock) {
+        return (lock.mode() == RowLockMode.INCREMENT || lock.mode() == RowLockMode.REFERENCE) && lock.end() == null;
+    }
+
+    /**
+     * Returns whether this request waits for the conflicting lock {@code granted} of {@code other}.
+     *
+     * <p>Transactions share the increment and reference locks of a row, where InnoDB would have admitted one at a time. They
+     * would deadlock when they go on to lock that row, so such an upgrade passes the locks of a holder that waits. That holder
+     * keeps them, but can neither use them nor commit until the passing transaction has ended.
+     */
+    boolean waitsForGrant(LockHolder other, Lock granted) {
+        QueuedRequest otherRequest = other.queuedRequest;
+        if (other.equals(holder) || otherRequest == null || !isPassable(granted)) {
+            return !other.equals(holder);
+        }
+        byte[] key = granted.key();
+        // The holder of a reference lock that waits for another row may commit its child without a lock on this one.
+        return (granted.mode() == RowLockMode.REFERENCE
+                        && otherRequest.awaitedLocks.stream().noneMatch(lock -> lock.containsKey(key)))
+                || holder.findLock(held -> held.mode().includes(RowLockMode.INCREMENT) && held.containsKey(key))
+                        == null;
+    }
+
+    /** Returns whether this request waits for {@code other}, with which it conflicts. */
+    boolean waitsBehind(QueuedRequest other) {
+        return !passesWaiters && QUEUE_ORDER.compare(other, this) < 0;
+    }
+
+    boolean conflictsWith(Lock lock) {
+        return awaitedLocks.stream().anyMatch(lock::conflictsWith);
+    }
+}
