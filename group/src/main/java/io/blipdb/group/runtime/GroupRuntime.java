@@ -78,6 +78,7 @@ public final class GroupRuntime implements Closeable {
                 loop,
                 new SecureRandom(),
                 events);
+        loop.shareSchedulingPolicy(writer);
         loop.attachProtocol(group);
         allocator.scheduleWithFixedDelay(() -> measureFreeSpace(options.logDirectory()), 0, 1, TimeUnit.SECONDS);
     }

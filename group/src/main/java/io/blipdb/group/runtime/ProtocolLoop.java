@@ -46,6 +46,8 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private @Nullable HostedProtocol protocol;
     private volatile boolean isRunning = true;
     private int port;
+    private Executor companionThread = _ -> {};
+    private boolean isBatching;
 
     private ProtocolLoop(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
@@ -97,6 +99,11 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
         execute(() -> protocol = hostedProtocol);
     }
 
+    /** Makes the single thread of {@code executor}, which the loop wakes in most iterations, batch whenever the loop does. */
+    void shareSchedulingPolicy(Executor executor) {
+        execute(() -> companionThread = executor);
+    }
+
     /** Runs {@code task} on the loop, or drops it if the loop has stopped. */
     @Override
     public void execute(Runnable task) {
@@ -125,13 +132,17 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     }
 
     private void runIterations() {
+        // Linking the native calls takes longer than a link's timeout, so it must precede the first peer.
+        setBatching(true);
         long nextTickNanos = System.nanoTime();
         long inputNanos = nextTickNanos;
         while (isRunning) {
             boolean canSendMore = links.flush(System.nanoTime());
             canSendMore |= learnerLinks.flushFrames();
-            if (protocol != null && !canSendMore) {
-                LockSupport.parkNanos(inputNanos + protocol.getBatchingIntervalNanos() - System.nanoTime());
+            long intervalNanos = protocol == null ? 0 : protocol.getBatchingIntervalNanos();
+            setBatching(intervalNanos > 0);
+            if (!canSendMore) {
+                LockSupport.parkNanos(inputNanos + intervalNanos - System.nanoTime());
             }
             inputNanos = System.nanoTime();
             long waitNanos = nextTickNanos - inputNanos;
@@ -154,6 +165,14 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             if (protocol != null) {
                 protocol.flushOutput();
             }
+        }
+    }
+
+    private void setBatching(boolean shouldBatch) {
+        if (isBatching != shouldBatch) {
+            isBatching = shouldBatch;
+            WakeUpPreemption.setEnabled(!shouldBatch);
+            companionThread.execute(() -> WakeUpPreemption.setEnabled(!shouldBatch));
         }
     }
 
