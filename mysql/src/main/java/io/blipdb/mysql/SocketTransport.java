@@ -3,6 +3,7 @@ package io.blipdb.mysql;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.router.net.DirectSocketWriter;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FrameHandler;
@@ -80,11 +81,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     public void sendPackets(PacketWriter packets) {
         if (directWriter != null && packets.getSizeBytes() > 0 && (queuedWrite == null || queuedWrite.isSuccess())) {
             queuedWrite = null;
-            try {
-                directWriter.writeAvailable(packets);
-            } catch (IOException failure) {
-                channel.pipeline().fireExceptionCaught(failure);
-            }
+            packets.discardPrefix(directWriter.writeAvailable(packets.getSizeBytes(), packets::copyTo));
         }
         if (packets.getSizeBytes() > 0) {
             writeToChannel(packets);
@@ -115,12 +112,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
                 .newHandler(channel.alloc(), resources.handshakeExecutor());
         handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
         directWriter = null;
-        handler.handshakeFuture().addListener(handshake -> {
-            if (handshake.isSuccess()) {
-                // The handler may still hold records that it has created but not yet written.
-                channel.eventLoop().execute(() -> directWriter = DirectSocketWriter.forChannel(channel));
-            }
-        });
+        DirectSocketWriter.createAfterHandshake(channel, handler, writer -> directWriter = writer);
         channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
     }
 

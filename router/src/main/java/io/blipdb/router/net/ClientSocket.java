@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
     private final SslContext tlsContext;
     private final Executor handshakeExecutor;
     private final RoutedSession session;
+    private @Nullable DirectSocketWriter directWriter;
     private long pendingBytes;
 
     ClientSocket(SocketChannel channel, RouterCore core, SslContext tlsContext, Executor handshakeExecutor) {
@@ -34,6 +36,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
         this.tlsContext = tlsContext;
         this.handshakeExecutor = handshakeExecutor;
         address = channel.remoteAddress();
+        directWriter = DirectSocketWriter.forChannel(channel);
         session = core.acceptClient(this);
     }
 
@@ -44,13 +47,12 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
 
     @Override
     public void writeOutput(ByteBuf bytes) {
-        int sizeBytes = bytes.readableBytes();
-        ChannelFuture written =
-                channel.writeAndFlush(channel.alloc().ioBuffer(sizeBytes).writeBytes(bytes));
-        if (!written.isDone()) {
-            pendingBytes += sizeBytes;
-            // A later flush may complete the write, in the middle of the session's own work.
-            written.addListener(_ -> channel.eventLoop().execute(() -> finishWrite(sizeBytes)));
+        if (directWriter != null && pendingBytes == 0) {
+            bytes.skipBytes(directWriter.writeAvailable(
+                    bytes.readableBytes(), buffer -> bytes.getBytes(bytes.readerIndex(), buffer)));
+        }
+        if (bytes.isReadable()) {
+            writeToChannel(bytes);
         }
     }
 
@@ -68,6 +70,8 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
     public void startTls(ByteBuf pendingInput) {
         SslHandler handler = tlsContext.newHandler(channel.alloc(), handshakeExecutor);
         handler.setHandshakeTimeoutMillis(0); // The node's connect_timeout applies instead.
+        directWriter = null;
+        DirectSocketWriter.createAfterHandshake(channel, handler, writer -> directWriter = writer);
         channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
     }
 
@@ -96,6 +100,17 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
             LOG.error("Closing the connection from {} after an internal error", address, cause);
         }
         channel.close();
+    }
+
+    private void writeToChannel(ByteBuf bytes) {
+        int sizeBytes = bytes.readableBytes();
+        ChannelFuture written =
+                channel.writeAndFlush(channel.alloc().ioBuffer(sizeBytes).writeBytes(bytes));
+        if (!written.isDone()) {
+            pendingBytes += sizeBytes;
+            // A later flush may complete the write, in the middle of the session's own work.
+            written.addListener(_ -> channel.eventLoop().execute(() -> finishWrite(sizeBytes)));
+        }
     }
 
     private void finishWrite(int sizeBytes) {

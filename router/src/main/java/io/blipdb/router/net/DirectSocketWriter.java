@@ -1,6 +1,5 @@
-package io.blipdb.mysql;
+package io.blipdb.router.net;
 
-import io.blipdb.mysql.packet.PacketWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls the channel's handler, whose handshake is complete, or null if the channel is not encrypted
  */
-record DirectSocketWriter(
+public record DirectSocketWriter(
         Channel channel, Socket socket, @Nullable SslHandler tls) {
     /** The content of the largest TLS record. */
     private static final int BUFFER_BYTES = 16 * 1024;
@@ -26,21 +26,39 @@ record DirectSocketWriter(
     private static final FastThreadLocal<ByteBuffer> RECORD_BUFFERS = createBuffers(2 * BUFFER_BYTES);
 
     /** Returns null if {@code channel} does not expose its socket. */
-    static @Nullable DirectSocketWriter forChannel(Channel channel) {
+    public static @Nullable DirectSocketWriter forChannel(Channel channel) {
         return channel instanceof UnixChannel nativeChannel && nativeChannel.fd() instanceof Socket socket
                 ? new DirectSocketWriter(channel, socket, channel.pipeline().get(SslHandler.class))
                 : null;
     }
 
+    /** Passes a writer for the encrypted {@code channel} to {@code receiver}, once {@code handler} has finished its handshake. */
+    public static void createAfterHandshake(
+            Channel channel, SslHandler handler, Consumer<@Nullable DirectSocketWriter> receiver) {
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                // The handler may still hold records that it has created but not yet written.
+                channel.eventLoop().execute(() -> receiver.accept(forChannel(channel)));
+            }
+        });
+    }
+
     /**
-     * Removes from {@code packets} what it can send at once. The channel must have no queued response, and the caller
-     * must be its event loop, which is the only thread that closes the descriptor.
+     * Sends what it can at once of the {@code sizeBytes} that {@code source} copies into a buffer, and returns that number of
+     * bytes. The channel must have no queued response, and the caller must be its event loop, which is the only thread
+     * that closes the descriptor. A failure goes to the channel's pipeline.
      */
-    void writeAvailable(PacketWriter packets) throws IOException {
-        if (packets.getSizeBytes() <= BUFFER_BYTES && socket.isOpen()) {
-            ByteBuffer buffer = BUFFERS.get().clear().limit(packets.getSizeBytes());
-            packets.copyTo(buffer);
-            packets.discardPrefix(tls == null ? socket.send(buffer, 0, buffer.limit()) : writeRecord(buffer, tls));
+    public int writeAvailable(int sizeBytes, Consumer<ByteBuffer> source) {
+        if (sizeBytes == 0 || sizeBytes > BUFFER_BYTES || !socket.isOpen()) {
+            return 0;
+        }
+        ByteBuffer buffer = BUFFERS.get().clear().limit(sizeBytes);
+        source.accept(buffer);
+        try {
+            return tls == null ? socket.send(buffer, 0, sizeBytes) : writeRecord(buffer.rewind(), tls);
+        } catch (IOException failure) {
+            channel.pipeline().fireExceptionCaught(failure);
+            return 0;
         }
     }
 
