@@ -186,7 +186,7 @@ final class StreamTransport implements Transport {
         if (connection.isIdle()
                 && exporter.isMovable()
                 && transaction != null
-                && blockingLockIds.contains(transaction.getLockId())) {
+                && blockingLockIds.contains(transaction.getLockOwnership().getLockId())) {
             session.getMigration().abortTransaction();
             return true;
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import java.lang.reflect.InvocationTargetException;
@@ -107,6 +108,9 @@ class HungDiskTest extends RawClientFixture {
             }
             try {
                 Object result = method.invoke(target, arguments);
+                if (result instanceof StatementControl control) {
+                    return interceptCalls(StatementControl.class, control);
+                }
                 return result instanceof Transaction transaction
                         ? interceptCalls(Transaction.class, transaction)
                         : result;

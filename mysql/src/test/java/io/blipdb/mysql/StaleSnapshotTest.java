@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.reflect.Reflection;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import java.lang.reflect.InvocationTargetException;
@@ -48,7 +49,7 @@ class StaleSnapshotTest {
             root.execute("INSERT INTO t VALUES (1, 5)");
             guest.execute("SET lock_wait_timeout = 1");
             Transaction stale = manager.begin(IsolationLevel.SERIALIZABLE, Runnable::run);
-            while (!stale.tryBeginSpeculativeStatement()) {
+            while (!stale.getStatementControl().tryBeginSpeculativeStatement()) {
                 root.execute("INSERT INTO filler VALUES (0)");
             }
             root.execute(unseenSql);
@@ -73,13 +74,18 @@ class StaleSnapshotTest {
     /** Makes the next speculative statement use {@code staleTransaction}. */
     private Transaction decorateTransaction(Transaction original) {
         var target = new AtomicReference<>(original);
-        return Reflection.newProxy(Transaction.class, (_, method, arguments) -> {
+        StatementControl control = Reflection.newProxy(StatementControl.class, (_, method, arguments) -> {
             if (method.getName().equals("tryBeginSpeculativeStatement") && staleTransaction.get() != null) {
                 target.set(staleTransaction.getAndSet(null));
                 return true;
             }
-            return invokeMethod(target.get(), method, arguments);
+            return invokeMethod(target.get().getStatementControl(), method, arguments);
         });
+        return Reflection.newProxy(
+                Transaction.class,
+                (_, method, arguments) -> method.getName().equals("getStatementControl")
+                        ? control
+                        : invokeMethod(target.get(), method, arguments));
     }
 
     private static Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {

@@ -24,17 +24,17 @@ public final class BlockingTransactions {
     /** {@code waiter} replaces {@link #awaitCompletion}. If it throws, the caller must close {@code transaction}. */
     public static <T extends @Nullable Object> T executeStatement(
             Transaction transaction, Consumer<CompletableFuture<?>> waiter, Function<Transaction, T> body) {
-        waiter.accept(transaction.beginStatement());
+        waiter.accept(transaction.getStatementControl().beginStatement());
         Savepoint savepoint = transaction.createSavepoint();
         while (true) {
             try {
                 T result = body.apply(transaction);
-                waiter.accept(transaction.confirmStatement());
+                waiter.accept(transaction.getStatementControl().acquireLocksAndValidate());
                 return result;
             } catch (RestartStatementException restart) {
                 transaction.rollbackTo(savepoint);
                 waiter.accept(restart.getReadyFuture());
-                transaction.restartStatement();
+                transaction.getStatementControl().restartStatement();
             }
         }
     }
@@ -71,7 +71,7 @@ public final class BlockingTransactions {
     public static <T extends @Nullable Object> T executeStatements(
             TransactionManager manager, IsolationLevel isolationLevel, Function<Transaction, T> body) {
         Transaction transaction = manager.begin(isolationLevel, Runnable::run);
-        transaction.setStatementKind(StatementKind.AUTOCOMMIT);
+        transaction.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.AUTOCOMMIT));
         try {
             for (int attemptCount = 1; ; attemptCount++) {
                 try {
@@ -85,7 +85,9 @@ public final class BlockingTransactions {
                     } else if (failure.getReason() == Reason.DEADLOCK && attemptCount < MAX_ATTEMPT_COUNT) {
                         transaction.close();
                         transaction = manager.begin(isolationLevel, Runnable::run);
-                        transaction.setStatementKind(StatementKind.AUTOCOMMIT);
+                        transaction
+                                .getStatementControl()
+                                .updateLockPolicy(policy -> policy.withKind(StatementKind.AUTOCOMMIT));
                     } else {
                         throw failure;
                     }

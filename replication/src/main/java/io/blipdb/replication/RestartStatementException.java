@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The statement cannot continue now: it waits for a row lock, a newer snapshot or another asynchronous resource. The
  * caller rolls back to the statement's savepoint, discards its output, waits for {@link #getReadyFuture()}, calls
- * {@link Transaction#restartStatement()} and executes the statement again. Row locks stay held meanwhile.
+ * {@link StatementControl#restartStatement()} and executes the statement again. Row locks stay held meanwhile.
  */
 public final class RestartStatementException extends RuntimeException {
     private static final long serialVersionUID = 1;

@@ -1,9 +1,6 @@
 package io.blipdb.replication;
 
 import com.google.common.primitives.Longs;
-import java.time.Duration;
-import java.util.Collection;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,82 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface Transaction extends AutoCloseable {
     IsolationLevel getIsolationLevel();
 
-    /**
-     * Starts a statement that reads or writes data. The first call, and every call at READ COMMITTED, waits for a read
-     * barrier and takes a snapshot; other calls return a completed future.
-     */
-    CompletableFuture<@Nullable Void> beginStatement();
+    StatementControl getStatementControl();
 
-    /**
-     * Starts the transaction's only statement on the local snapshot, without a read barrier. All its reads and the
-     * whole catalog are certified at every isolation level, so a commit with writes proves that they were current. Any
-     * other outcome is valid only after {@link #confirmStatement}. NOWAIT and SKIP_LOCKED fail with CONFLICT.
-     *
-     * @return false if the snapshot may be far behind; the caller then uses {@link #beginStatement}
-     */
-    boolean tryBeginSpeculativeStatement();
-
-    /**
-     * Starts the transaction's first statement on the local snapshot. The request for its locks then takes the place of
-     * the read barrier. Its result, and an error too, is valid only after {@link #confirmStatement}.
-     *
-     * @return false if the caller has to use {@link #beginStatement}
-     */
-    boolean tryBeginLockingStatement();
-
-    /** Applies to this and later statements. The default is QUERY. */
-    void setStatementKind(StatementKind kind);
-
-    /**
-     * Follows the execution of each statement, also of one that has failed and was rolled back, before the client sees
-     * anything. It takes the statement's locks, and checks that their rows are unchanged since the snapshot. For a
-     * speculative statement without writes it also waits for a read barrier and checks all reads.
-     *
-     * <p>If the future fails, which it may with {@link RestartStatementException}, the caller rolls back to the
-     * statement's savepoint and discards its output.
-     */
-    CompletableFuture<@Nullable Void> confirmStatement();
-
-    /**
-     * Prepares to execute the current statement again after a {@link RestartStatementException}. It may move the
-     * snapshot forward, so {@link #getCatalogVersion()} may change. It does not wait or throw.
-     */
-    void restartStatement();
-
-    /** Cancels the wait for a lock or snapshot, if any, of a statement that has failed. The transaction stays open. */
-    void cancelStatement();
-
-    /**
-     * Precedes each piece of output, or other effect, after which the statement cannot be executed again. It confirms
-     * the statement so far. The first call may still restart it; later ones block the calling thread.
-     */
-    void disableStatementRestart();
-
-    /**
-     * Declares, before the first statement, that it is the only one and writes nothing. Plain reads are then not
-     * recorded, and a write throws {@link IllegalStateException} at commit.
-     */
-    void declareSingleQuery();
-
-    /** With false, a read that needs the disk throws {@link WouldBlockException}. The default is true. */
-    void setBlockingAllowed(boolean blockingAllowed);
-
-    /**
-     * With true, a read may wait for a lock if it is contended and its recent readers went on to change what they read.
-     * That can move the snapshot forward, but never fails the read. The default is false.
-     */
-    void setUpdateLocksAllowed(boolean allowed);
-
-    /** Makes a statement fail with CONFLICT where it would move the snapshot. READ COMMITTED is unaffected. */
-    void pinSnapshot();
-
-    boolean isSnapshotPinned();
-
-    /** Returns whether a recent edit of the catalog, such as a lock on a table that it has written, will fail its commit. */
-    boolean isFenced();
-
-    /** Sets the limit of each row lock wait. The default is 50 s. */
-    void setLockWaitTimeout(Duration timeout);
+    LockOwnership getLockOwnership();
 
     /** Returns the seqno of the last write to the catalog keyspace at the snapshot, without I/O. */
     long getCatalogVersion();
@@ -136,33 +60,6 @@ public interface Transaction extends AutoCloseable {
 
     /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
-
-    /** Moves the explicit locks of all transactions to other keyspaces, in which no lock may conflict with them. */
-    CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId);
-
-    /** Returns whether the transaction holds an explicit lock in {@code keyspaceId}. */
-    boolean holdsLockInKeyspace(int keyspaceId);
-
-    /**
-     * Releases the locks in {@code keyspaceIds} in the background, unless an earlier statement has locked or written there.
-     * They are then those of a discarded execution, which was granted them behind a table lock.
-     */
-    void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds);
-
-    /**
-     * A statement that changes of its {@link #requireUnchanged catalog records} keep restarting locks those records. This
-     * releases such locks in the background, before the statement waits for something that the lock table does not know.
-     */
-    void releaseDefinitionLocks();
-
-    /**
-     * With true, the EXCLUSIVE reads of a statement also exclude the REFERENCED reads of other transactions, except where
-     * the transaction writes a row to which it has referred itself. The default is false.
-     */
-    void setExcludesReferences(boolean excludesReferences);
-
-    /** The rows of that exception exclude references from the next uncertified read of their {@code childKeyspaces} on. */
-    void setChildKeyspaces(ChildKeyspaces childKeyspaces);
 
     /**
      * Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. All locks of the statement
@@ -316,51 +213,6 @@ public interface Transaction extends AutoCloseable {
      * retry on, that first locks everything that this one has used, so that retries cannot starve.
      */
     Transaction beginRetry();
-
-    /**
-     * Names the transaction, before its first statement, so that a later attempt on any node can take over its locks.
-     *
-     * @param ownerId not 0, and the same for all attempts of this transaction and no other
-     * @param attempt 0 for the first attempt
-     */
-    void setLockOwner(long ownerId, int attempt);
-
-    /**
-     * Follows {@link #setLockOwner}, and makes the lock requests fail once this stream of a router is fenced.
-     */
-    void setLockStream(long channelId, int streamId);
-
-    /** Makes SKIP_LOCKED skip every row whose lock the transaction does not hold yet, as the replay of a move needs. */
-    void setSkipsUnheldRows(boolean skipsUnheldRows);
-
-    /** Keeps {@link LockMode#awaitsInserts} from waiting for uncommitted inserts, and rollbacks from releasing locks, as every replay needs. */
-    void setIgnoresOpenInserts(boolean ignoresOpenInserts);
-
-    /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
-    boolean holdsLocks();
-
-    /** Returns the id in a {@link LockWait}, or 0 before the first lock or write. On another thread it may be outdated. */
-    long getLockId();
-
-    /** Makes the transaction's end keep its locks until a later attempt takes them over, or for the eviction timeout. */
-    void prepareMove();
-
-    /**
-     * A copy runs beside the earlier attempt of its {@link #setLockOwner owner}, and requests no lock. It relies on the
-     * locks of that attempt, and fails with LOCK_LOST if it has to exclude others from any further key. It must not commit.
-     */
-    void setCopy(boolean isCopy);
-
-    /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. Only the statements of a copy may precede it. */
-    CompletableFuture<@Nullable Void> takeOverLocks();
-
-    /** Like {@link #takeOverLocks}, for locks that no client relies on, so their loss is no failure. Null if there are none. */
-    @Nullable
-    CompletableFuture<@Nullable Void> adoptLocks();
-
-    /** Lets the earlier attempt of an autocommit statement, which has no lock owner, lose its locks. Null if it has none. */
-    @Nullable
-    CompletableFuture<@Nullable Void> awaitSingleStatements();
 
     /** Rolls back, cancels a pending wait, and releases snapshot and locks. No effect after {@link #commit()}. */
     @Override

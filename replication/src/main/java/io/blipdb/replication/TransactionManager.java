@@ -19,7 +19,7 @@ public interface TransactionManager {
 
     /**
      * Returns a read-only transaction on the latest local snapshot, which may be stale. It needs no barrier and no
-     * {@link Transaction#beginStatement()}, and works outside the primary component. The caller closes it.
+     * {@link StatementControl#beginStatement()}, and works outside the primary component. The caller closes it.
      */
     Transaction beginLocalRead();
 

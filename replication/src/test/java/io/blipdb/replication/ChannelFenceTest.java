@@ -67,7 +67,7 @@ class ChannelFenceTest extends ClusterFixture {
         cluster.awaitSuccess(fenced.rollback());
         cluster.getScheduler().runUntilIdle();
         Transaction moved = beginAttempt(1, 4);
-        cluster.awaitSuccess(moved.takeOverLocks());
+        cluster.awaitSuccess(moved.getLockOwnership().takeOverLocks());
         cluster.executeStatement(moved, lockRow(11, policy));
         assertCommits(moved);
         cluster.assertReplicasAreIdentical();
@@ -133,8 +133,8 @@ class ChannelFenceTest extends ClusterFixture {
 
     private Transaction beginAttempt(int nodeId, int streamId) {
         Transaction transaction = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-        transaction.setLockOwner(1, streamId);
-        transaction.setLockStream(CHANNEL_ID, streamId);
+        transaction.getLockOwnership().setLockOwner(1, streamId);
+        transaction.getLockOwnership().setLockStream(CHANNEL_ID, streamId);
         return transaction;
     }
 

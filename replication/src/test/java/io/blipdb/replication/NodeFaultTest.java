@@ -82,7 +82,8 @@ class NodeFaultTest extends ClusterFixture {
         Transaction transaction = executeOn(0, writer -> writeRow(writer, 1, 1));
         cluster.getNode(0).getGroup().setPrimary(false);
 
-        assertThat(cluster.awaitFailure(transaction.beginStatement())).isEqualTo(Reason.NOT_PRIMARY);
+        assertThat(cluster.awaitFailure(transaction.getStatementControl().beginStatement()))
+                .isEqualTo(Reason.NOT_PRIMARY);
         assertThat(cluster.awaitFailure(transaction.commit())).isEqualTo(Reason.NOT_PRIMARY);
         assertThat(cluster.getNode(0).getStatus().isReady()).isFalse();
         assertThat(cluster.readValue(1, 1)).isNull();

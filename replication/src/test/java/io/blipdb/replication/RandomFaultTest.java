@@ -91,7 +91,7 @@ class RandomFaultTest {
     private void startTransfer(int receiptId) {
         TestNode node = cluster.getNode(random.nextInt(TestCluster.REPLICA_COUNT));
         Transaction transaction = node.createTransaction(IsolationLevel.values()[random.nextInt(3)]);
-        transaction.setUpdateLocksAllowed(receiptId % 2 == 0);
+        transaction.getStatementControl().setUpdateLocksAllowed(receiptId % 2 == 0);
         CompletableFuture<Void> transfer = cluster.startStatement(
                 transaction, random.nextInt(8) == 0 ? RandomFaultTest::assertTotalIsConserved : _ -> {});
         for (Consumer<Transaction> statement : List.of(createUpdate(-1), createUpdate(1), createReceipt(receiptId))) {

@@ -57,7 +57,7 @@ class RowLockTest extends ClusterFixture {
     void lockWaitTimeoutFailsOnlyTheStatement() {
         executeOn(0, incrementRow(1));
         Transaction waiter = executeOn(0, incrementRow(2));
-        waiter.setLockWaitTimeout(Duration.ofSeconds(2));
+        waiter.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(Duration.ofSeconds(2)));
 
         assertThat(cluster.awaitFailure(cluster.startStatement(waiter, incrementRow(1))))
                 .isEqualTo(Reason.LOCK_WAIT_TIMEOUT);
@@ -71,10 +71,10 @@ class RowLockTest extends ClusterFixture {
         Transaction holder = executeOn(0, incrementRow(1));
         Transaction waiter = cluster.beginTransaction(0, IsolationLevel.SERIALIZABLE);
         waiter.get(createKey(1), FIRST_COLUMN, LockMode.EXCLUSIVE);
-        assertThat(waiter.confirmStatement()).isNotDone();
+        assertThat(waiter.getStatementControl().acquireLocksAndValidate()).isNotDone();
 
         if (explicitly) {
-            waiter.cancelStatement();
+            waiter.getStatementControl().cancelStatement();
         } else {
             cluster.executeStatement(waiter, incrementRow(2));
         }
@@ -207,7 +207,7 @@ class RowLockTest extends ClusterFixture {
     void writeWaitsForTheHolderOfAnotherNode(StatementKind kind) {
         Transaction holder = executeOn(0, incrementRow(1));
         Transaction writer = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
-        writer.setStatementKind(kind);
+        writer.getStatementControl().updateLockPolicy(policy -> policy.withKind(kind));
         CompletableFuture<Void> write = cluster.startStatement(writer, transaction -> writeRow(transaction, 1, 7));
         cluster.advanceTime(Duration.ofSeconds(1));
         assertThat(write).isNotDone();
@@ -230,7 +230,7 @@ class RowLockTest extends ClusterFixture {
             if (followsLock) {
                 cluster.executeStatement(claimant, lockRow(1, LockMode.SHARED));
             }
-            claimant.setStatementKind(StatementKind.WRITE);
+            claimant.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.WRITE));
             inserts.add(
                     cluster.startStatement(claimant, _ -> results.add(claimant.insert(createKey(9), new byte[16]))));
             claimants.add(claimant);
@@ -249,7 +249,7 @@ class RowLockTest extends ClusterFixture {
     void laterWriteExcludesOnAnotherNode(boolean inserts) {
         int id = inserts ? 9 : 2;
         Transaction writer = executeOn(0, incrementRow(1));
-        writer.setStatementKind(StatementKind.WRITE);
+        writer.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.WRITE));
         cluster.executeStatement(writer, inserts ? _ -> writer.insert(createKey(id), new byte[16]) : incrementRow(id));
 
         Transaction other = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
@@ -294,7 +294,7 @@ class RowLockTest extends ClusterFixture {
             insertRows(IntStream.range(firstId, firstId + 50).toArray());
         }
         Transaction copier = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
-        copier.setStatementKind(StatementKind.AUTOCOMMIT);
+        copier.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.AUTOCOMMIT));
         List<CompletableFuture<Void>> writes = new ArrayList<>();
 
         cluster.executeStatement(copier, transaction -> {
@@ -319,7 +319,7 @@ class RowLockTest extends ClusterFixture {
             try (Cursor cursor =
                     transaction.scan(createKey(0), createKey(9), true, ColumnMask.ALL, LockMode.EXCLUSIVE)) {
                 cursor.next();
-                transaction.disableStatementRestart();
+                transaction.getStatementControl().disableStatementRestart();
                 writes.add(startIncrement(1));
                 cluster.getScheduler().runUntilIdle();
             }
@@ -335,7 +335,7 @@ class RowLockTest extends ClusterFixture {
         cluster.getNode(1).getGroup().setConnected(false);
         cluster.commitOn(0, incrementRow(1));
         Transaction transaction = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
-        assertThat(transaction.tryBeginLockingStatement()).isTrue();
+        assertThat(transaction.getStatementControl().tryBeginLockingStatement()).isTrue();
         CompletableFuture<Void> statement = TestCluster.executeBody(transaction, incrementRow(1));
 
         cluster.getNode(1).getGroup().setConnected(true);
@@ -541,12 +541,13 @@ class RowLockTest extends ClusterFixture {
         cluster.advanceTime(Duration.ofMillis(100));
 
         Transaction moved = beginAttempt(1, 1);
-        cluster.awaitSuccess(moved.takeOverLocks());
+        cluster.awaitSuccess(moved.getLockOwnership().takeOverLocks());
         cluster.advanceTime(Duration.ofSeconds(1));
         cluster.getNode(0).getGroup().setConnected(true);
 
         assertThat(cluster.awaitFailure(original.commit())).isEqualTo(Reason.LOCK_LOST);
-        assertThat(cluster.awaitFailure(beginAttempt(2, 1).takeOverLocks())).isEqualTo(Reason.LOCK_LOST);
+        assertThat(cluster.awaitFailure(beginAttempt(2, 1).getLockOwnership().takeOverLocks()))
+                .isEqualTo(Reason.LOCK_LOST);
         cluster.executeStatement(moved, incrementRow(1));
         assertThat(waiter).isNotDone();
         assertCommits(moved);
@@ -583,7 +584,7 @@ class RowLockTest extends ClusterFixture {
         assertThat(waiter).isNotDone();
 
         Transaction moved = beginAttempt(0, 1);
-        cluster.awaitSuccess(moved.takeOverLocks());
+        cluster.awaitSuccess(moved.getLockOwnership().takeOverLocks());
         cluster.advanceTime(Duration.ofSeconds(5));
         cluster.executeStatement(moved, incrementRow(1));
         assertThat(waiter).isNotDone();
@@ -599,7 +600,8 @@ class RowLockTest extends ClusterFixture {
         cluster.advanceTime(Duration.ofMillis(10_200));
 
         assertThat(waiter).isCompleted();
-        assertThat(cluster.awaitFailure(beginAttempt(0, 2).takeOverLocks())).isEqualTo(Reason.LOCK_LOST);
+        assertThat(cluster.awaitFailure(beginAttempt(0, 2).getLockOwnership().takeOverLocks()))
+                .isEqualTo(Reason.LOCK_LOST);
     }
 
     @Test
@@ -609,7 +611,7 @@ class RowLockTest extends ClusterFixture {
         cluster.stallLog(Duration.ofSeconds(8));
         cluster.advanceTime(Duration.ofSeconds(1));
 
-        cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
+        cluster.awaitSuccess(beginAttempt(0, 1).getLockOwnership().takeOverLocks());
         assertThat(waiter).isNotDone();
     }
 
@@ -617,12 +619,12 @@ class RowLockTest extends ClusterFixture {
     void secondMoveDuringATakeoverKeepsTheLock() {
         CompletableFuture<Void> waiter = startMove(MoveCause.ABANDONED_STREAM);
         Transaction interrupted = beginAttempt(0, 1);
-        interrupted.takeOverLocks();
-        interrupted.prepareMove();
+        interrupted.getLockOwnership().takeOverLocks();
+        interrupted.getLockOwnership().prepareMove();
         interrupted.close();
         cluster.advanceTime(Duration.ofSeconds(1));
 
-        cluster.awaitSuccess(beginAttempt(1, 2).takeOverLocks());
+        cluster.awaitSuccess(beginAttempt(1, 2).getLockOwnership().takeOverLocks());
         assertThat(waiter).isNotDone();
     }
 
@@ -631,9 +633,9 @@ class RowLockTest extends ClusterFixture {
         Transaction original = beginAttempt(1, 0);
         cluster.executeStatement(original, lockRow(2, LockMode.EXCLUSIVE));
         Transaction moved = beginAttempt(0, 1);
-        CompletableFuture<Void> takeover = moved.takeOverLocks();
+        CompletableFuture<Void> takeover = moved.getLockOwnership().takeOverLocks();
         cluster.startStatement(original, lockRow(1, LockMode.EXCLUSIVE));
-        original.prepareMove();
+        original.getLockOwnership().prepareMove();
         original.close();
         cluster.awaitSuccess(takeover);
 
@@ -680,7 +682,7 @@ class RowLockTest extends ClusterFixture {
         cluster.advanceTime(Duration.ofMillis(500));
         switch (cause) {
             case ABANDONED_STREAM -> {
-                holder.prepareMove();
+                holder.getLockOwnership().prepareMove();
                 holder.close();
             }
             case RESTART -> cluster.restartNode(1);
@@ -695,7 +697,7 @@ class RowLockTest extends ClusterFixture {
     /** Returns an autocommit statement before its commit, whose lock a reader of its node has made explicit. */
     private Transaction executeRevocableIncrement(int nodeId) {
         Transaction autocommit = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-        autocommit.setStatementKind(StatementKind.AUTOCOMMIT);
+        autocommit.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.AUTOCOMMIT));
         cluster.executeStatement(autocommit, incrementRow(1));
         try (Transaction reader = cluster.beginTransaction(nodeId, IsolationLevel.SERIALIZABLE)) {
             cluster.startStatement(reader, lockRow(1, LockMode.EXCLUSIVE));
@@ -707,7 +709,7 @@ class RowLockTest extends ClusterFixture {
 
     private Transaction beginAttempt(int nodeId, int attempt) {
         Transaction transaction = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-        transaction.setLockOwner(77, attempt);
+        transaction.getLockOwnership().setLockOwner(77, attempt);
         return transaction;
     }
 

@@ -68,7 +68,7 @@ class SpeculativeStatementTest extends ClusterFixture {
         Transaction transaction = beginSpeculativeStatement(IsolationLevel.READ_COMMITTED);
         assertThat(readValue(transaction, 1)).isEqualTo(10);
 
-        CompletableFuture<?> confirmation = transaction.confirmStatement();
+        CompletableFuture<?> confirmation = transaction.getStatementControl().acquireLocksAndValidate();
         cluster.advanceTime(Duration.ofSeconds(1));
         assertThat(confirmation).isNotDone();
         setConnected(true);
@@ -83,7 +83,7 @@ class SpeculativeStatementTest extends ClusterFixture {
         cluster.getScheduler().runUntilIdle();
         int barrierCount = cluster.getNode(0).getGroup().getBarrierCount();
         Transaction loser = beginSpeculativeStatement(IsolationLevel.SERIALIZABLE);
-        loser.setStatementKind(StatementKind.AUTOCOMMIT);
+        loser.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.AUTOCOMMIT));
         List<Long> values = new ArrayList<>();
         CompletableFuture<Void> statement = TestCluster.executeBody(
                 loser, _ -> values.add(Rows.getColumn(loser.get(createKey(1), ColumnMask.ALL, LockMode.EXCLUSIVE), 0)));
@@ -100,7 +100,7 @@ class SpeculativeStatementTest extends ClusterFixture {
     void confirmationHoldsNoRowLock() {
         Transaction reader = beginSpeculativeStatement(IsolationLevel.SERIALIZABLE);
         reader.get(createKey(1), ColumnMask.ALL, LockMode.EXCLUSIVE);
-        assertThat(reader.confirmStatement()).isNotDone();
+        assertThat(reader.getStatementControl().acquireLocksAndValidate()).isNotDone();
 
         assertThat(beginSpeculativeStatement(IsolationLevel.SERIALIZABLE)
                         .lockRow(createKey(1), LockMode.EXCLUSIVE, LockWaitPolicy.WAIT))
@@ -124,13 +124,15 @@ class SpeculativeStatementTest extends ClusterFixture {
 
         assertThat(cluster.getNode(0)
                         .createTransaction(IsolationLevel.SERIALIZABLE)
+                        .getStatementControl()
                         .tryBeginSpeculativeStatement())
                 .isFalse();
     }
 
     private Transaction beginSpeculativeStatement(IsolationLevel level) {
         Transaction transaction = cluster.getNode(0).createTransaction(level);
-        assertThat(transaction.tryBeginSpeculativeStatement()).isTrue();
+        assertThat(transaction.getStatementControl().tryBeginSpeculativeStatement())
+                .isTrue();
         return transaction;
     }
 

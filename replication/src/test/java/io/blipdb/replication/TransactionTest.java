@@ -105,7 +105,8 @@ class TransactionTest extends ClusterFixture {
         Transaction transaction = executeOn(0, IsolationLevel.READ_COMMITTED, writer -> writeRow(writer, 1, 1));
         cluster.commitOn(1, writer -> writeRow(writer, 1, 2));
 
-        assertThat(cluster.awaitFailure(transaction.beginStatement())).isEqualTo(Reason.CONFLICT);
+        assertThat(cluster.awaitFailure(transaction.getStatementControl().beginStatement()))
+                .isEqualTo(Reason.CONFLICT);
     }
 
     @Test

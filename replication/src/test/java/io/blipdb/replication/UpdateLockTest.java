@@ -84,7 +84,7 @@ class UpdateLockTest extends ClusterFixture {
         trainPredictor(this::readCounter, this::writeCounter);
         executeOn(1, transaction -> writeRow(transaction, 1, 0));
         Transaction reader = createBuyer(1);
-        reader.setLockWaitTimeout(Duration.ofMillis(200));
+        reader.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(Duration.ofMillis(200)));
         CompletableFuture<Void> statement = cluster.startStatement(reader, this::readCounter);
         cluster.getScheduler().runUntilIdle();
         assertThat(statement).isNotDone();
@@ -115,7 +115,7 @@ class UpdateLockTest extends ClusterFixture {
     void skipLockedOmitsTheRowOnceItsReaderHasWrittenIt() {
         level = IsolationLevel.REPEATABLE_READ;
         Transaction reader = beginReaderWithUpdateLock();
-        reader.setStatementKind(StatementKind.WRITE);
+        reader.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.WRITE));
         cluster.executeStatement(reader, _ -> writeCounter(reader, 0));
 
         executeOn(2, worker -> assertThat(tryLockCounter(worker)).isFalse());
@@ -192,7 +192,7 @@ class UpdateLockTest extends ClusterFixture {
 
     private Transaction createBuyer(int nodeId) {
         Transaction transaction = cluster.getNode(nodeId).createTransaction(level);
-        transaction.setUpdateLocksAllowed(true);
+        transaction.getStatementControl().setUpdateLocksAllowed(true);
         return transaction;
     }
 }

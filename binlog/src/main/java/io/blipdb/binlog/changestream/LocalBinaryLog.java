@@ -164,7 +164,8 @@ public final class LocalBinaryLog implements BinaryLog {
     private @Nullable Snapshot awaitLatest(Consumer<Duration> sleeper) {
         while (true) {
             try (Transaction barrier = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-                BlockingTransactions.awaitCompletion(barrier.beginStatement());
+                BlockingTransactions.awaitCompletion(
+                        barrier.getStatementControl().beginStatement());
                 LogIdentity identity = findIdentity(barrier);
                 if (identity == null || identity.getClusterId() == manager.getClusterId()) {
                     return awaitSnapshot(barrier, sleeper);

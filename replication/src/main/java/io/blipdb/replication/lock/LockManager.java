@@ -119,7 +119,7 @@ public final class LockManager {
      * fill the table, and then lock whole indexes. The first locking statement of a transaction always may.
      */
     public boolean hasRoomForWrites(LockOwner owner, List<Lock> locks) {
-        return !owner.holdsPromisedLocks || hasRoomForOptionalLocks(owner, locks);
+        return !owner.holdsAcknowledgedLocks || hasRoomForOptionalLocks(owner, locks);
     }
 
     /** Like {@link #hasRoomForWrites}, without the exception for a first statement. */
@@ -310,7 +310,7 @@ public final class LockManager {
                 owner.id,
                 holder -> holder.hasLocks() && holder.findLock(lock -> !releasedLocks.contains(lock)) == null)) {
             // A move finds no holder without locks, which must not count as their loss.
-            owner.holdsPromisedLocks = false;
+            owner.holdsAcknowledgedLocks = false;
         }
         List<Lock> heldLocks = locks.stream()
                 .filter(lock -> mayGetGrant || table.isHeld(owner.id, lock))
@@ -480,7 +480,7 @@ public final class LockManager {
         return sendTakeover(owner, LockPurpose.EXCLUSION);
     }
 
-    /** See {@link io.blipdb.replication.Transaction#adoptLocks}. */
+    /** See {@link io.blipdb.replication.LockOwnership#adoptLocks}. */
     public @Nullable CompletableFuture<@Nullable Void> adoptLocks(LockOwner owner) {
         if (!table.hasEarlierAttempt(owner.identity)) {
             requestWeakLocks(owner, List.of());
@@ -493,7 +493,7 @@ public final class LockManager {
                                 : CompletableFuture.<@Nullable Void>failedFuture(failure));
     }
 
-    /** See {@link io.blipdb.replication.Transaction#awaitSingleStatements}. */
+    /** See {@link io.blipdb.replication.LockOwnership#awaitSingleStatements}. */
     public synchronized @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements(LockOwner owner) {
         return statementWaits.addWait(owner, ticker.read());
     }
@@ -518,7 +518,7 @@ public final class LockManager {
     public boolean prepareRelease(LockOwner owner) {
         boolean mayGetGrant = removeWeakLocks(owner, _ -> true);
         return mayGetGrant
-                || owner.holdsPromisedLocks
+                || owner.holdsAcknowledgedLocks
                 || (owner.hasSentCommand && table.hasHolder(owner.id, _ -> true));
     }
 

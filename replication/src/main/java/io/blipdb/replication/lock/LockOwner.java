@@ -62,7 +62,7 @@ public final class LockOwner {
     volatile boolean isCommitting;
     volatile boolean isMoving;
     volatile boolean isCopy;
-    volatile boolean holdsPromisedLocks;
+    volatile boolean holdsAcknowledgedLocks;
     volatile @Nullable TransactionException lockLoss;
     volatile @Nullable Lock tableWait;
 
@@ -91,7 +91,7 @@ public final class LockOwner {
         }
     }
 
-    /** See {@link io.blipdb.replication.Transaction#setCopy}. */
+    /** See {@link io.blipdb.replication.LockOwnership#setCopy}. */
     public void setCopy(boolean copy) {
         isCopy = copy;
     }
@@ -119,8 +119,8 @@ public final class LockOwner {
     }
 
     /** Returns whether it was granted a lock for {@link LockPurpose#EXCLUSION}. */
-    public boolean holdsPromisedLocks() {
-        return holdsPromisedLocks;
+    public boolean holdsAcknowledgedLocks() {
+        return holdsAcknowledgedLocks;
     }
 
     /** Returns whether a statement was answered with a weak lock that the table has yet to grant. */

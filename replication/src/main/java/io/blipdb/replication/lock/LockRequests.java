@@ -136,7 +136,7 @@ final class LockRequests {
     void recordGrant(LockOwner owner, LockPurpose purpose) {
         owner.updateLockNanos = null;
         if (purpose == LockPurpose.EXCLUSION) {
-            owner.holdsPromisedLocks = true;
+            owner.holdsAcknowledgedLocks = true;
         } else if (purpose == LockPurpose.UPDATE_LOCK) {
             owner.updateLockNanos = ticker.read();
             timedOwners.add(owner);
@@ -212,7 +212,7 @@ final class LockRequests {
             }
             case LockEvent.Fenced fenced -> {
                 // The session's next node takes the earlier locks over, whatever this failure ends.
-                if (owner.holdsPromisedLocks && owner.identity.isMovable()) {
+                if (owner.holdsAcknowledgedLocks && owner.identity.isMovable()) {
                     owner.prepareMove();
                 }
                 answerRequest(
@@ -244,7 +244,7 @@ final class LockRequests {
             return;
         }
         if (event instanceof LockEvent.Answered answer) {
-            owner.holdsPromisedLocks |= weakLocks.recordGrant(answer.requestId());
+            owner.holdsAcknowledgedLocks |= weakLocks.recordGrant(answer.requestId());
             boolean awaitsOtherAnswer = owner.wait != null && owner.wait.requestId != answer.requestId();
             if (!awaitsOtherAnswer && weakLocks.hasLockBefore(answer.requestId())) {
                 requestWeakLocks(owner, true);
@@ -313,7 +313,7 @@ final class LockRequests {
     /** The node is outside the primary component. It may leave the view, and serve again before it has applied that. */
     void failAll(CompletionBatch completions) {
         for (LockOwner owner : owners.values()) {
-            if (owner.holdsPromisedLocks && owner.lockLoss == null) {
+            if (owner.holdsAcknowledgedLocks && owner.lockLoss == null) {
                 owner.lockLoss = createLockLostException(null);
             }
             if (owner.wait != null) {
@@ -325,7 +325,7 @@ final class LockRequests {
     /** A transaction whose client was promised nothing asks again. */
     private void handleLockLoss(LockOwner owner, @Nullable Lock awaitedLock) {
         counters.increment(Counter.REVOKED_LOCK_HOLDERS);
-        if (!owner.holdsPromisedLocks) {
+        if (!owner.holdsAcknowledgedLocks) {
             sendCommand(owner, new LockCommand.Release(owner.id, 0));
             repeatRequest(owner);
             return;

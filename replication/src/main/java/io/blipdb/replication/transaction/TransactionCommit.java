@@ -59,7 +59,7 @@ final class TransactionCommit implements CommitRequest {
     CompletableFuture<@Nullable Void> submit(SharedSnapshot snapshot, Executor executor) {
         owner.setCommitting(true);
         outcome = services.committer().submitCommit(this, snapshot, executor);
-        return !owner.holdsPromisedLocks()
+        return !owner.holdsAcknowledgedLocks()
                 ? outcome
                 : outcome.exceptionallyCompose(failure -> {
                     boolean isConflict = failure instanceof TransactionException exception

@@ -170,7 +170,7 @@ final class TransactionLocks {
         hasBarrier = startsWithBarrier;
         hasEarlierSnapshot = !startsWithBarrier;
         streamsEarlierSnapshot = false;
-        holdsEarlierLocks = settings.hasLockOwner() && settings.getLockOwner().holdsPromisedLocks();
+        holdsEarlierLocks = settings.hasLockOwner() && settings.getLockOwner().holdsAcknowledgedLocks();
         discardClaims();
         deniedLocks = null;
         skippingLocks.clear();
@@ -442,8 +442,8 @@ final class TransactionLocks {
         provisionalLocks = List.of();
     }
 
-    /** See {@link io.blipdb.replication.Transaction#confirmStatement}. */
-    CompletableFuture<@Nullable Void> confirmStatement() {
+    /** See {@link io.blipdb.replication.StatementControl#acquireLocksAndValidate}. */
+    CompletableFuture<@Nullable Void> acquireLocksAndValidate() {
         return statement.reserveDiskSpaceAfter(confirmClaims(false), restartAllowed);
     }
 
@@ -657,7 +657,7 @@ final class TransactionLocks {
         });
     }
 
-    /** See {@link io.blipdb.replication.Transaction#releaseUnconfirmedLocks}. */
+    /** See {@link io.blipdb.replication.StatementControl#releaseUnconfirmedLocks}. */
     void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
         Predicate<Access> needsLock = access -> access.kind() != AccessKind.READ
                 && access.kind() != AccessKind.SNAPSHOT_READ
@@ -667,7 +667,7 @@ final class TransactionLocks {
         }
     }
 
-    /** See {@link io.blipdb.replication.Transaction#releaseDefinitionLocks}. */
+    /** See {@link io.blipdb.replication.StatementControl#releaseDefinitionLocks}. */
     void releaseDefinitionLocks() {
         if (!definitionLocks.isEmpty()) {
             var _ = manager.releaseProvisionalLocks(settings.getLockOwner(), definitionLocks);

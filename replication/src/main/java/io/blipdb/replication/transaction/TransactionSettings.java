@@ -1,36 +1,65 @@
 package io.blipdb.replication.transaction;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.ChildKeyspaces;
+import io.blipdb.replication.LockOwnership;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.lock.LockOwner;
-import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The identity of a transaction and how it locks. A retry takes them over, and with them the locks. */
-final class TransactionSettings {
-    private static final Duration DEFAULT_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(50);
-
+final class TransactionSettings implements LockOwnership {
     private final TransactionServices services;
     private final Executor executor;
     private @Nullable LockOwner lockOwner;
-    private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
-    private boolean skipsUnheldRows;
-    private boolean ignoresOpenInserts;
-    private boolean excludesReferences;
-    private ChildKeyspaces childKeyspaces = ChildKeyspaces.ALL;
-    private StatementKind statementKind = StatementKind.QUERY;
+    private LockPolicy policy = LockPolicy.DEFAULT;
 
     TransactionSettings(TransactionServices services, Executor executor) {
         this.services = services;
         this.executor = executor;
     }
 
-    long getLockId() {
-        LockOwner owner = lockOwner;
-        return owner == null ? 0 : owner.getId();
+    LockPolicy getPolicy() {
+        return policy;
+    }
+
+    void setPolicy(LockPolicy policy) {
+        this.policy = policy;
+        if (lockOwner != null) {
+            lockOwner.setSingleStatement(policy.kind().isSingleStatement());
+        }
+    }
+
+    StatementKind getStatementKind() {
+        return policy.kind();
+    }
+
+    long getLockWaitTimeoutNanos() {
+        return TimeUnit.NANOSECONDS.convert(policy.waitTimeout());
+    }
+
+    boolean skipsUnheldRows() {
+        return policy.replay() == LockPolicy.Replay.MOVE;
+    }
+
+    boolean ignoresOpenInserts() {
+        return policy.isReplay();
+    }
+
+    boolean excludesReferences() {
+        return policy.children() != null;
+    }
+
+    ChildKeyspaces getChildKeyspaces() {
+        return requireNonNull(policy.children());
     }
 
     boolean hasLockOwner() {
@@ -41,7 +70,7 @@ final class TransactionSettings {
     LockOwner getLockOwner() {
         if (lockOwner == null) {
             lockOwner = new LockOwner(services.transactionIds().getAsLong(), executor);
-            lockOwner.setSingleStatement(statementKind.isSingleStatement());
+            lockOwner.setSingleStatement(policy.kind().isSingleStatement());
         }
         return lockOwner;
     }
@@ -51,54 +80,60 @@ final class TransactionSettings {
         return lockOwner == null ? null : lockOwner.findLockLoss();
     }
 
-    long getLockWaitTimeoutNanos() {
-        return TimeUnit.NANOSECONDS.convert(lockWaitTimeout);
+    @Override
+    public long getLockId() {
+        LockOwner owner = lockOwner;
+        return owner == null ? 0 : owner.getId();
     }
 
-    void setLockWaitTimeout(Duration timeout) {
-        lockWaitTimeout = timeout;
+    @Override
+    public void setLockOwner(long ownerId, int attempt) {
+        checkArgument(ownerId != 0 && attempt >= 0, "ownerId %s or attempt %s is invalid", ownerId, attempt);
+        getLockOwner().setIdentity(ownerId, attempt);
     }
 
-    boolean skipsUnheldRows() {
-        return skipsUnheldRows;
+    @Override
+    public void setLockStream(long channelId, int streamId) {
+        getLockOwner().setStream(channelId, streamId);
     }
 
-    void setSkipsUnheldRows(boolean skipsUnheldRows) {
-        this.skipsUnheldRows = skipsUnheldRows;
+    @Override
+    public boolean holdsAcknowledgedLocks() {
+        return hasLockOwner() && getLockOwner().holdsAcknowledgedLocks();
     }
 
-    boolean ignoresOpenInserts() {
-        return ignoresOpenInserts;
+    @Override
+    public void prepareMove() {
+        getLockOwner().prepareMove();
     }
 
-    void setIgnoresOpenInserts(boolean ignoresOpenInserts) {
-        this.ignoresOpenInserts = ignoresOpenInserts;
+    @Override
+    public void setCopy(boolean isCopy) {
+        getLockOwner().setCopy(isCopy);
     }
 
-    boolean excludesReferences() {
-        return excludesReferences;
+    @Override
+    public CompletableFuture<@Nullable Void> takeOverLocks() {
+        return services.locks().takeOverLocks(getLockOwner());
     }
 
-    void setExcludesReferences(boolean excludesReferences) {
-        this.excludesReferences = excludesReferences;
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> adoptLocks() {
+        return hasLockOwner() ? services.locks().adoptLocks(getLockOwner()) : null;
     }
 
-    ChildKeyspaces getChildKeyspaces() {
-        return childKeyspaces;
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements() {
+        return services.locks().awaitSingleStatements(getLockOwner());
     }
 
-    void setChildKeyspaces(ChildKeyspaces childKeyspaces) {
-        this.childKeyspaces = childKeyspaces;
+    @Override
+    public boolean holdsLockInKeyspace(int keyspaceId) {
+        return hasLockOwner() && services.locks().holdsLockInKeyspace(getLockOwner(), keyspaceId);
     }
 
-    StatementKind getStatementKind() {
-        return statementKind;
-    }
-
-    void setStatementKind(StatementKind kind) {
-        statementKind = kind;
-        if (lockOwner != null) {
-            lockOwner.setSingleStatement(kind.isSingleStatement());
-        }
+    @Override
+    public CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId) {
+        return services.locks().replaceKeyspaces(getLockOwner(), newIdsByOldId);
     }
 }

@@ -93,8 +93,8 @@ public final class TransactionBenchmark {
     private void executeWrites() throws InterruptedException {
         List<Transaction> transactions = beginTransactions();
         for (Transaction transaction : transactions) {
-            transaction.setUpdateLocksAllowed(true);
-            checkState(transaction.tryBeginLockingStatement());
+            transaction.getStatementControl().setUpdateLocksAllowed(true);
+            checkState(transaction.getStatementControl().tryBeginLockingStatement());
         }
         executeStatements(transactions, (transaction, session) -> lockSeats(transaction, session, false));
         executeWrite(transactions, (transaction, session) -> lockSeats(transaction, session, true));
@@ -114,8 +114,8 @@ public final class TransactionBenchmark {
 
     private void executeQueries(ObjIntConsumer<Transaction> query) throws InterruptedException {
         List<Transaction> transactions = beginTransactions();
-        transactions.forEach(Transaction::declareSingleQuery);
-        awaitAll(session -> transactions.get(session).beginStatement());
+        transactions.forEach(transaction -> transaction.getStatementControl().declareSingleQuery());
+        awaitAll(session -> transactions.get(session).getStatementControl().beginStatement());
         executeStatements(transactions, query);
         awaitAll(session -> transactions.get(session).commit());
     }
@@ -162,8 +162,8 @@ public final class TransactionBenchmark {
     private void executeWrite(List<Transaction> transactions, ObjIntConsumer<Transaction> statement)
             throws InterruptedException {
         executeStatements(transactions, (transaction, session) -> {
-            checkState(transaction.beginStatement().isDone());
-            transaction.setStatementKind(StatementKind.WRITE);
+            checkState(transaction.getStatementControl().beginStatement().isDone());
+            transaction.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.WRITE));
             statement.accept(transaction, session);
         });
     }
@@ -174,7 +174,7 @@ public final class TransactionBenchmark {
             Transaction transaction = transactions.get(session);
             var _ = transaction.createSavepoint();
             statement.accept(transaction, session);
-            return transaction.confirmStatement();
+            return transaction.getStatementControl().acquireLocksAndValidate();
         });
     }
 

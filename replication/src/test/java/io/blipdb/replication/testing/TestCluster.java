@@ -114,13 +114,13 @@ public final class TestCluster {
     /** Returns a transaction that has taken its snapshot. */
     public Transaction beginTransaction(int nodeId, IsolationLevel level) {
         Transaction transaction = getNode(nodeId).createTransaction(level);
-        awaitSuccess(transaction.beginStatement());
+        awaitSuccess(transaction.getStatementControl().beginStatement());
         return transaction;
     }
 
     /** Starts {@code body} as one statement, which is restarted as the session would restart it. */
     public CompletableFuture<Void> startStatement(Transaction transaction, Consumer<Transaction> body) {
-        return transaction.beginStatement().thenCompose(_ -> executeBody(transaction, body));
+        return transaction.getStatementControl().beginStatement().thenCompose(_ -> executeBody(transaction, body));
     }
 
     public void executeStatement(Transaction transaction, Consumer<Transaction> body) {
@@ -203,14 +203,14 @@ public final class TestCluster {
         Savepoint savepoint = transaction.createSavepoint();
         return CompletableFuture.completedFuture(transaction)
                 .thenAccept(body)
-                .thenCompose(_ -> transaction.confirmStatement())
+                .thenCompose(_ -> transaction.getStatementControl().acquireLocksAndValidate())
                 .exceptionallyCompose(failure -> {
                     transaction.rollbackTo(savepoint);
                     if (!(failure.getCause() instanceof RestartStatementException restart)) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     return restart.getReadyFuture().thenCompose(_ -> {
-                        transaction.restartStatement();
+                        transaction.getStatementControl().restartStatement();
                         return executeBody(transaction, body);
                     });
                 });

@@ -61,8 +61,8 @@ class VersionChangeTest extends ClusterFixture {
         CompletableFuture<Void> waiter = startLockingRead(1);
         cluster.advanceTime(Duration.ofSeconds(5));
         Transaction moved = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
-        moved.setLockOwner(OWNER_ID, 1);
-        cluster.awaitSuccess(moved.takeOverLocks());
+        moved.getLockOwnership().setLockOwner(OWNER_ID, 1);
+        cluster.awaitSuccess(moved.getLockOwnership().takeOverLocks());
         cluster.executeStatement(moved, transaction -> writeRow(transaction, 1, 11));
 
         assertThat(waiter).isNotDone();
@@ -77,7 +77,8 @@ class VersionChangeTest extends ClusterFixture {
     void upgradedMemberAppliesButRunsNoTransactionUntilItsVersionStarts() {
         Transaction transaction = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
 
-        assertThat(cluster.awaitFailure(transaction.beginStatement())).isEqualTo(Reason.NOT_PRIMARY);
+        assertThat(cluster.awaitFailure(transaction.getStatementControl().beginStatement()))
+                .isEqualTo(Reason.NOT_PRIMARY);
         assertThat(cluster.getNode(0).getStatus().state()).isEqualTo(ReplicationStatus.State.AWAITING_UPGRADE);
         assertThat(cluster.getNode(0).getCore().getChannels().isAwaitingUpgrade())
                 .isTrue();

@@ -139,7 +139,7 @@ final class ExecutionContext implements CommandContext {
     public void preventRepetition() {
         control.requireWorkerThread();
         if (transaction != null) {
-            transaction.disableStatementRestart();
+            transaction.getStatementControl().disableStatementRestart();
         }
         isRepeatable = false;
     }

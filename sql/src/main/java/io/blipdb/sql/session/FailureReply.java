@@ -73,7 +73,7 @@ record FailureReply(
         } else if (!transaction.hasSnapshot()) {
             transaction.discardSnapshot();
         } else {
-            transaction.getTransaction().cancelStatement();
+            transaction.getTransaction().getStatementControl().cancelStatement();
             if (isRefusedWrite && position.takesFirstSnapshot()) {
                 transaction.undoFirstStatement();
             }

@@ -59,7 +59,7 @@ final class LocalCatalog {
     /** Returns a future that completes on {@code executor} once the catalog has every change committed before now. */
     CompletableFuture<?> refresh(Executor executor) {
         Transaction barrier = transactionManager.begin(IsolationLevel.READ_COMMITTED, executor);
-        return barrier.beginStatement().whenComplete((_, _) -> barrier.close());
+        return barrier.getStatementControl().beginStatement().whenComplete((_, _) -> barrier.close());
     }
 
     /** Every session needs a new version at the same time. The monitor makes one of them load it. */

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.ChildKeyspaces;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
@@ -12,6 +14,7 @@ import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.TransactionCharacteristics;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What each execution of a shared plan requires of its session, besides privileges: write access and unchanged names. */
@@ -26,8 +29,12 @@ final class PlanPreconditions {
             checkAccessMode(state.getTransaction().getClientCharacteristics());
         }
         if (transaction != null) {
-            transaction.setExcludesReferences(plan.excludesReferences());
-            transaction.setChildKeyspaces(plan.getChildKeyspaces());
+            // The plan for the snapshot may differ from the one that the statement began with.
+            StatementControl control = transaction.getStatementControl();
+            ChildKeyspaces children = plan.findChildKeyspaces();
+            if (!Objects.equals(control.getLockPolicy().children(), children)) {
+                control.updateLockPolicy(policy -> policy.withChildren(children));
+            }
         }
         if (transaction != null
                 && (plan.changesData() || !state.getTransaction().isAutocommitted())) {

@@ -465,7 +465,7 @@ public final class Session implements AutoCloseable {
                 ? null
                 : new SessionMetadata.OpenTransaction(
                         describeConnection(showsStatement),
-                        transaction.getLockId(),
+                        transaction.getLockOwnership().getLockId(),
                         Instant.now().minusNanos(System.nanoTime() - transactionStartNanos),
                         transaction.getIsolationLevel());
     }

@@ -107,7 +107,7 @@ final class StatementAttempt implements ResultSink {
                 throw error;
             }
             Transaction transaction = state.getTransaction().getTransaction();
-            transaction.setBlockingAllowed(control.canBlock());
+            transaction.getStatementControl().setBlockingAllowed(control.canBlock());
             try {
                 return request.resolvePlan(session, catalogs.getAtSnapshot(transaction), control.canBlock());
             } catch (SqlException _) {
@@ -132,7 +132,7 @@ final class StatementAttempt implements ResultSink {
         }
         state.getTransaction().confirmSnapshot();
         Transaction transaction = state.getTransaction().getTransaction();
-        transaction.setBlockingAllowed(control.canBlock());
+        transaction.getStatementControl().setBlockingAllowed(control.canBlock());
         savepoint = transaction.createSavepoint();
         try {
             executePlan(catalogs.getAtSnapshot(transaction), transaction);

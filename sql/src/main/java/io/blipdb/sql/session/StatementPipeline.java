@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
@@ -15,6 +16,7 @@ import io.blipdb.sql.session.plan.ImplicitCommitException;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +68,7 @@ final class StatementPipeline {
             case EXECUTE -> execute();
             case VALIDATE ->
                 request.getPlan().usesTransaction()
-                        ? transaction.getTransaction().confirmStatement()
+                        ? transaction.getTransaction().getStatementControl().acquireLocksAndValidate()
                         : null;
             case COMMIT -> failure == null ? commit() : null;
             case REFRESH_CATALOG -> refreshCatalog();
@@ -230,15 +232,15 @@ final class StatementPipeline {
         if (open == null) {
             return;
         }
-        open.setIgnoresOpenInserts(request.isReplay());
-        if (plan.usesTransaction()) {
-            open.setStatementKind(
-                    position.ownsTransaction()
-                            ? StatementKind.AUTOCOMMIT
-                            : plan.getStatementKind(getConflictHistory().beginExecution()));
-            // The locks that were taken over include every row that SKIP LOCKED has returned.
-            open.setSkipsUnheldRows(session.getMigration().isReplaying());
-        }
+        StatementKind kind = position.ownsTransaction()
+                ? StatementKind.AUTOCOMMIT
+                : plan.getStatementKind(
+                        plan.usesTransaction() && getConflictHistory().beginExecution());
+        LockPolicy.Replay replay = !request.isReplay()
+                ? LockPolicy.Replay.NONE
+                : session.getMigration().isReplaying() ? LockPolicy.Replay.MOVE : LockPolicy.Replay.CONFLICT;
+        Duration waitTimeout = session.getVariables().getStatementSettings().lockWaitTimeout();
+        open.getStatementControl().setLockPolicy(new LockPolicy(kind, waitTimeout, replay, plan.findChildKeyspaces()));
     }
 
     private @Nullable CompletableFuture<?> execute() {
@@ -271,7 +273,7 @@ final class StatementPipeline {
     }
 
     private @Nullable CompletableFuture<?> restart() {
-        transaction.getTransaction().restartStatement();
+        transaction.getTransaction().getStatementControl().restartStatement();
         needsWorker = request.isLarge();
         return null;
     }

@@ -32,9 +32,13 @@ final class TableLockWait {
         for (TableUse use : plan.tableUses()) {
             locks.checkTableIsLocked(use);
             ExcludingLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
-            boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());
+            boolean mayWait = snapshotLock != null
+                    || (!transaction.hasWrites()
+                            && !transaction.getLockOwnership().holdsAcknowledgedLocks());
             ExcludingLock laterLock = mayWait ? null : locks.findExcludingLock(latestCatalog, use);
-            if (laterLock != null && (!keepsSnapshot(plan, transaction) || transaction.isFenced())) {
+            if (laterLock != null
+                    && (!keepsSnapshot(plan, transaction)
+                            || transaction.getStatementControl().isFenced())) {
                 // A writer from before the lock may hold row locks that the holder needs. If so, this fails it.
                 laterLock.advanceSnapshot(transaction);
             }
@@ -48,11 +52,11 @@ final class TableLockWait {
                             TransactionException.Reason.DEADLOCK,
                             "The transaction holds a row lock in the locked table " + use.table());
                 }
-                transaction.releaseDefinitionLocks();
+                transaction.getStatementControl().releaseDefinitionLocks();
                 throw TableLocks.createWait();
             }
             // A pinned snapshot cannot move past the release. Row locks detect what the holder has changed.
-            boolean passesReleasedLock = transaction.isSnapshotPinned()
+            boolean passesReleasedLock = transaction.getStatementControl().isSnapshotPinned()
                     && (plan.changesData() || plan.hasLockingRead())
                     && latestCatalog.getVersion() > snapshotCatalog.getVersion();
             if (snapshotLock != null && !keepsSnapshot(plan, transaction) && !passesReleasedLock) {

@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import java.time.Duration;
@@ -63,7 +64,7 @@ class ViewLeaseTest {
     }
 
     private ViewLease startLease(Duration evictionTimeout) {
-        Transaction transaction = Reflection.newProxy(Transaction.class, (_, method, _) -> {
+        StatementControl control = Reflection.newProxy(StatementControl.class, (_, method, _) -> {
             if (!method.getName().equals("beginStatement")) {
                 return null;
             }
@@ -71,6 +72,8 @@ class ViewLeaseTest {
             barriers.add(barrier);
             return barrier;
         });
+        Transaction transaction = Reflection.newProxy(
+                Transaction.class, (_, method, _) -> method.getName().equals("getStatementControl") ? control : null);
         TransactionManager manager =
                 Reflection.newProxy(TransactionManager.class, (_, method, _) -> switch (method.getName()) {
                     case "isPrimary" -> true;

@@ -3,6 +3,7 @@ package io.blipdb.testkit.differential;
 import com.google.common.reflect.Reflection;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
@@ -78,7 +79,7 @@ record InterruptingLayers(FallbackSchedule schedule) {
         }
     }
 
-    /** Interrupts only the transactions that declare the kind of their statements. */
+    /** Interrupts only the transactions that set the lock policy of their statements. */
     private static final class TransactionHandler implements InvocationHandler {
         private final Transaction transaction;
         private final InterruptingLayers layers;
@@ -94,7 +95,10 @@ record InterruptingLayers(FallbackSchedule schedule) {
         public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
             FallbackSchedule schedule = layers.schedule();
             switch (method.getName()) {
-                case "setStatementKind" -> {
+                case "getStatementControl" -> {
+                    return Reflection.newProxy(StatementControl.class, this);
+                }
+                case "setLockPolicy" -> {
                     schedule.beginStatement();
                     isRepeatable = true;
                 }
@@ -107,7 +111,7 @@ record InterruptingLayers(FallbackSchedule schedule) {
                         throw createRestart();
                     }
                 }
-                case "confirmStatement" -> {
+                case "acquireLocksAndValidate" -> {
                     if (isRepeatable && schedule.isForced(Interruption.CONFIRMATION_RESTART)) {
                         return CompletableFuture.failedFuture(createRestart());
                     }
@@ -133,7 +137,8 @@ record InterruptingLayers(FallbackSchedule schedule) {
                 }
                 default -> {}
             }
-            return layers.decorateResult(invokeMethod(transaction, method, arguments));
+            Object target = proxy instanceof StatementControl ? transaction.getStatementControl() : transaction;
+            return layers.decorateResult(invokeMethod(target, method, arguments));
         }
 
         private static RestartStatementException createRestart() {

@@ -174,7 +174,7 @@ public final class CatalogEditor {
      * If the holders do not end soon, the edit fails with {@link LockedRowsException}.
      */
     public void lockTable(Table table) {
-        transaction.setLockWaitTimeout(TABLE_LOCK_TIMEOUT);
+        transaction.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(TABLE_LOCK_TIMEOUT));
         for (int keyspaceId : table.listKeyspaceIds()) {
             if (lockedKeyspaceIds.add(keyspaceId)) {
                 transaction.lockKeyspace(keyspaceId, LockMode.EXCLUSIVE);

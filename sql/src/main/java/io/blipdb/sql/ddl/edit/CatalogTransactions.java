@@ -95,13 +95,16 @@ public record CatalogTransactions(
             AtomicInteger attemptCount, Function<Transaction, T> rowWriter, BiFunction<CatalogEditor, T, ?> edit) {
         return BlockingTransactions.executeStatements(manager, IsolationLevel.READ_COMMITTED, transaction -> {
             if (attemptCount.incrementAndGet() > 1) {
-                transaction.setStatementKind(StatementKind.QUERY);
+                transaction.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.QUERY));
                 executeStatement(transaction, this::createEditor);
             }
-            transaction.setStatementKind(StatementKind.APPEND);
+            transaction.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.APPEND));
             T result = executeStatement(transaction, rowWriter);
-            transaction.setStatementKind(StatementKind.QUERY);
-            transaction.setLockWaitTimeout(Comparators.min(lockWaitTimeout, FIRST_ATTEMPT_TIMEOUT));
+            transaction.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.QUERY));
+            transaction
+                    .getStatementControl()
+                    .updateLockPolicy(
+                            policy -> policy.withWaitTimeout(Comparators.min(lockWaitTimeout, FIRST_ATTEMPT_TIMEOUT)));
             executeStatement(
                     transaction, _ -> applyEdit(createEditor(transaction), editor -> edit.apply(editor, result)));
             return result;
@@ -115,7 +118,7 @@ public record CatalogTransactions(
             Duration timeout = Comparators.min(remainingTime, limit);
             try {
                 return BlockingTransactions.executeStatements(manager, IsolationLevel.SERIALIZABLE, transaction -> {
-                    transaction.setLockWaitTimeout(timeout);
+                    transaction.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(timeout));
                     return executeEditStatement(transaction, body, lockedKeyspaceIds);
                 });
             } catch (TransactionException failure) {

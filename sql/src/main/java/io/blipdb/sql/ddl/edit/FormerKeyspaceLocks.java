@@ -50,7 +50,7 @@ public final class FormerKeyspaceLocks {
         Map<Integer, Integer> newIdsByOldId = readCurrentIdsByFormerId(transaction);
         newIdsByOldId.keySet().retainAll(lockedIds);
         if (!newIdsByOldId.isEmpty()) {
-            BlockingTransactions.awaitCompletion(transaction.replaceLockKeyspaces(newIdsByOldId));
+            BlockingTransactions.awaitCompletion(transaction.getLockOwnership().replaceLockKeyspaces(newIdsByOldId));
         }
         return true;
     }

@@ -87,7 +87,7 @@ final class BatchExecutor {
     private Progress processRows(Transaction transaction, ChangePlan plan, Progress progress) {
         if (rowLimit > 1) {
             // Waiting for one row would block the writers of all others, and could deadlock them.
-            transaction.setLockWaitTimeout(Duration.ZERO);
+            transaction.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(Duration.ZERO));
         }
         TargetWriter writer = plan.getWriter();
         boolean backfills = progress.phase() == Progress.Phase.BACKFILL;

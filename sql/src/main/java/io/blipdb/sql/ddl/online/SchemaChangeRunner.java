@@ -186,8 +186,9 @@ final class SchemaChangeRunner {
         Stopwatch totalTime = Stopwatch.createStarted();
         Stopwatch executionTime = Stopwatch.createUnstarted();
         try (Transaction transaction = transactions.manager().begin(IsolationLevel.SERIALIZABLE, Runnable::run)) {
-            transaction.setStatementKind(StatementKind.BACKGROUND);
-            BlockingTransactions.awaitCompletion(transaction.beginStatement());
+            transaction.getStatementControl().updateLockPolicy(policy -> policy.withKind(StatementKind.BACKGROUND));
+            BlockingTransactions.awaitCompletion(
+                    transaction.getStatementControl().beginStatement());
             executionTime.start();
             if (!BlockingTransactions.executeStatement(transaction, this::executeBatch)) {
                 return false;

@@ -23,12 +23,13 @@ public record ExcludingLock(RowKey catalogKey, @Nullable Table ownedTable) {
     /** Releases what the waiting statement of {@code transaction} was granted, since the holder may need it. */
     public void releaseUnconfirmedLocks(Transaction transaction) {
         if (ownedTable != null) {
-            transaction.releaseUnconfirmedLocks(ownedTable.listKeyspaceIds());
+            transaction.getStatementControl().releaseUnconfirmedLocks(ownedTable.listKeyspaceIds());
         }
     }
 
     /** Returns whether the holder may wait for a lock of {@code transaction}. Deadlock detection cannot see that cycle. */
     public boolean mayWaitFor(Transaction transaction) {
-        return ownedTable != null && ownedTable.listKeyspaceIds().stream().anyMatch(transaction::holdsLockInKeyspace);
+        return ownedTable != null
+                && ownedTable.listKeyspaceIds().stream().anyMatch(transaction.getLockOwnership()::holdsLockInKeyspace);
     }
 }

@@ -56,7 +56,7 @@ final class RowLockGuard {
         modesByKeyspaceId = chooseLocks(uses, catalog);
         boolean hasLocks = false;
         try (Transaction guard = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-            guard.setLockWaitTimeout(getRemainingTime());
+            guard.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(getRemainingTime()));
             BlockingTransactions.executeStatement(
                     guard,
                     future -> BlockingTransactions.awaitInterruptibly(future, () -> sleeper.accept(Duration.ZERO)),

@@ -32,8 +32,8 @@ final class TableLockTurn implements AutoCloseable {
 
     /** Returns false after {@code timeout}. {@code sleeper} throws if the statement is interrupted. */
     boolean awaitTurn(List<TableUse> uses, Duration timeout, Consumer<Duration> sleeper) {
-        transaction.setLockWaitTimeout(timeout);
-        BlockingTransactions.awaitCompletion(transaction.beginStatement());
+        transaction.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(timeout));
+        BlockingTransactions.awaitCompletion(transaction.getStatementControl().beginStatement());
         for (TableUse use : uses) {
             byte[] key = Bytes.concat(
                     Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID),
@@ -41,7 +41,7 @@ final class TableLockTurn implements AutoCloseable {
             var _ = transaction.lockRow(
                     key, use.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED, LockWaitPolicy.WAIT);
         }
-        CompletableFuture<?> grant = transaction.confirmStatement();
+        CompletableFuture<?> grant = transaction.getStatementControl().acquireLocksAndValidate();
         while (!grant.isDone()) {
             sleeper.accept(POLL_INTERVAL);
         }

@@ -130,14 +130,12 @@ public record Plan(
         return executable.getWriteKind();
     }
 
-    /** Returns whether the statement is a locking read or a write that may use the parent table of a foreign key. */
-    public boolean excludesReferences() {
-        return (hasLockingRead || kind == ExecutableStatement.Kind.WRITE)
-                && (dependencies == null || dependencies.hasParentTable());
-    }
-
-    public ChildKeyspaces getChildKeyspaces() {
-        return dependencies == null ? ChildKeyspaces.ALL : dependencies;
+    /** Returns null unless the statement is a locking read or a write that may use the parent table of a foreign key. */
+    public @Nullable ChildKeyspaces findChildKeyspaces() {
+        if (!hasLockingRead && kind != ExecutableStatement.Kind.WRITE) {
+            return null;
+        }
+        return dependencies == null ? ChildKeyspaces.ALL : dependencies.hasParentTable() ? dependencies : null;
     }
 
     public boolean changesData() {

@@ -40,9 +40,9 @@ public final class LockOwnerIds {
     static CompletableFuture<?> releaseLocks(
             TransactionManager manager, long ownerId, int attempt, Executor eventLoop) {
         Transaction successor = manager.begin(IsolationLevel.READ_COMMITTED, eventLoop);
-        successor.setLockOwner(ownerId, attempt);
+        successor.getLockOwnership().setLockOwner(ownerId, attempt);
         CompletableFuture<?> takeover =
-                requireNonNullElse(successor.adoptLocks(), CompletableFuture.completedFuture(null));
+                requireNonNullElse(successor.getLockOwnership().adoptLocks(), CompletableFuture.completedFuture(null));
         return takeover.handleAsync((_, _) -> successor.rollback(), eventLoop).thenCompose(release -> release);
     }
 }

@@ -151,7 +151,7 @@ public final class SessionTransaction {
     /** A copy runs beside the session that it may replace. It takes no lock, which would take over that one's locks. */
     public void setCopy(boolean isCopy) {
         if (this.isCopy && !isCopy && transaction != null) {
-            transaction.setCopy(false);
+            transaction.getLockOwnership().setCopy(false);
         }
         this.isCopy = isCopy;
     }
@@ -162,7 +162,9 @@ public final class SessionTransaction {
             isTakeoverPending = isRequired;
             return COMPLETED;
         }
-        CompletableFuture<?> takeover = isRequired ? transaction.takeOverLocks() : transaction.adoptLocks();
+        CompletableFuture<?> takeover = isRequired
+                ? transaction.getLockOwnership().takeOverLocks()
+                : transaction.getLockOwnership().adoptLocks();
         return takeover == null ? COMPLETED : takeover;
     }
 
@@ -178,7 +180,7 @@ public final class SessionTransaction {
 
     /** Returns whether the client has been granted row locks, which must last until the transaction ends. */
     public boolean holdsRowLocks() {
-        return transaction != null && transaction.holdsLocks();
+        return transaction != null && transaction.getLockOwnership().holdsAcknowledgedLocks();
     }
 
     long getLockOwnerId() {
@@ -292,7 +294,7 @@ public final class SessionTransaction {
         isExplicit = true;
         if (transaction != null) {
             // WITH CONSISTENT SNAPSHOT has taken the snapshot, which no statement may move.
-            transaction.pinSnapshot();
+            transaction.getStatementControl().pinSnapshot();
             setLockIdentity(transaction);
         }
     }
@@ -324,10 +326,13 @@ public final class SessionTransaction {
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
     public CompletableFuture<?> beginStatement(boolean isQuery) {
         Transaction prepared = prepareTransaction(isQuery);
-        CompletableFuture<?> takeover =
-                isTakeoverPending ? prepared.takeOverLocks() : adoptsLocks ? prepared.adoptLocks() : null;
+        CompletableFuture<?> takeover = isTakeoverPending
+                ? prepared.getLockOwnership().takeOverLocks()
+                : adoptsLocks ? prepared.getLockOwnership().adoptLocks() : null;
         isTakeoverPending = false;
-        return takeover == null ? prepared.beginStatement() : takeover.thenCompose(_ -> prepared.beginStatement());
+        return takeover == null
+                ? prepared.getStatementControl().beginStatement()
+                : takeover.thenCompose(_ -> prepared.getStatementControl().beginStatement());
     }
 
     /** Like {@link #beginStatement}. SKIP LOCKED and NOWAIT must not meet the locks of the statement's earlier attempt. */
@@ -336,27 +341,30 @@ public final class SessionTransaction {
         if (isAutocommitted()) {
             setLockIdentity(prepared);
         }
-        CompletableFuture<?> wait = adoptsLocks && isAutocommitted() ? prepared.awaitSingleStatements() : null;
-        return wait == null ? beginStatement(isQuery) : wait.thenCompose(_ -> prepared.beginStatement());
+        CompletableFuture<?> wait =
+                adoptsLocks && isAutocommitted() ? prepared.getLockOwnership().awaitSingleStatements() : null;
+        return wait == null
+                ? beginStatement(isQuery)
+                : wait.thenCompose(_ -> prepared.getStatementControl().beginStatement());
     }
 
     /** Like {@link #beginStatement}, for one that locks no row and may end in {@link #undoFirstStatement}. */
     public CompletableFuture<?> beginStatementWithoutTakeover(boolean isQuery) {
-        return prepareTransaction(isQuery).beginStatement();
+        return prepareTransaction(isQuery).getStatementControl().beginStatement();
     }
 
-    /** See {@link Transaction#tryBeginLockingStatement}. */
+    /** See {@link StatementControl#tryBeginLockingStatement}. */
     public boolean tryBeginLockingStatement() {
         return !isAutocommitted()
                 && !isTakeoverPending
                 && !adoptsLocks
                 && !isCopy
-                && prepareTransaction(false).tryBeginLockingStatement();
+                && prepareTransaction(false).getStatementControl().tryBeginLockingStatement();
     }
 
-    /** See {@link Transaction#tryBeginSpeculativeStatement}. */
+    /** See {@link StatementControl#tryBeginSpeculativeStatement}. */
     public boolean tryBeginSpeculativeStatement() {
-        return prepareTransaction(false).tryBeginSpeculativeStatement();
+        return prepareTransaction(false).getStatementControl().tryBeginSpeculativeStatement();
     }
 
     private Transaction prepareTransaction(boolean isQuery) {
@@ -370,12 +378,11 @@ public final class SessionTransaction {
             }
             retry = null;
             if (isQuery && isAutocommitted()) {
-                transaction.declareSingleQuery();
+                transaction.getStatementControl().declareSingleQuery();
             } else {
-                transaction.setUpdateLocksAllowed(!characteristics.readOnly() && !isCopy);
+                transaction.getStatementControl().setUpdateLocksAllowed(!characteristics.readOnly() && !isCopy);
             }
         }
-        transaction.setLockWaitTimeout(variables.getStatementSettings().lockWaitTimeout());
         return transaction;
     }
 
@@ -385,10 +392,10 @@ public final class SessionTransaction {
             return;
         }
         if (!isAutocommitted()) {
-            target.setLockOwner(lockOwnerId, moveCount);
-            target.setCopy(isCopy);
+            target.getLockOwnership().setLockOwner(lockOwnerId, moveCount);
+            target.getLockOwnership().setCopy(isCopy);
         }
-        target.setLockStream(channelId, streamId);
+        target.getLockOwnership().setLockStream(channelId, streamId);
     }
 
     public void confirmSnapshot() {
@@ -427,7 +434,9 @@ public final class SessionTransaction {
         committing.setKeepsLocksAfterFailedCommit(true);
         CompletableFuture<@Nullable CommitTag> tag;
         try {
-            boolean needsOutcome = committing.hasWrites() || (moveCount != NEVER_MOVES && committing.holdsLocks());
+            boolean needsOutcome = committing.hasWrites()
+                    || (moveCount != NEVER_MOVES
+                            && committing.getLockOwnership().holdsAcknowledgedLocks());
             tag = needsOutcome ? tagSupplier.get() : null;
         } catch (RuntimeException failure) {
             tag = CompletableFuture.failedFuture(failure);
@@ -505,7 +514,7 @@ public final class SessionTransaction {
     public void prepareMove() {
         Stream.of(transaction, retry, committed, awaitingTag)
                 .filter(Objects::nonNull)
-                .forEach(Transaction::prepareMove);
+                .forEach(open -> open.getLockOwnership().prepareMove());
     }
 
     /** An aborted transaction also releases the locks that it has left on a failed node, under its previous id. */

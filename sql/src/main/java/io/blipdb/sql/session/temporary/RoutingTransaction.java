@@ -1,20 +1,17 @@
 package io.blipdb.sql.session.temporary;
 
 import com.google.common.primitives.Ints;
-import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockOwnership;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
-import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
-import java.time.Duration;
-import java.util.Collection;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,78 +26,13 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> beginStatement() {
-        return replicated.beginStatement();
+    public StatementControl getStatementControl() {
+        return replicated.getStatementControl();
     }
 
     @Override
-    public boolean tryBeginSpeculativeStatement() {
-        return replicated.tryBeginSpeculativeStatement();
-    }
-
-    @Override
-    public boolean tryBeginLockingStatement() {
-        return replicated.tryBeginLockingStatement();
-    }
-
-    @Override
-    public void setStatementKind(StatementKind kind) {
-        replicated.setStatementKind(kind);
-    }
-
-    @Override
-    public CompletableFuture<@Nullable Void> confirmStatement() {
-        return replicated.confirmStatement();
-    }
-
-    @Override
-    public void restartStatement() {
-        replicated.restartStatement();
-    }
-
-    @Override
-    public void cancelStatement() {
-        replicated.cancelStatement();
-    }
-
-    @Override
-    public void disableStatementRestart() {
-        replicated.disableStatementRestart();
-    }
-
-    @Override
-    public void declareSingleQuery() {
-        replicated.declareSingleQuery();
-    }
-
-    @Override
-    public void setBlockingAllowed(boolean blockingAllowed) {
-        replicated.setBlockingAllowed(blockingAllowed);
-    }
-
-    @Override
-    public void setUpdateLocksAllowed(boolean allowed) {
-        replicated.setUpdateLocksAllowed(allowed);
-    }
-
-    @Override
-    public void pinSnapshot() {
-        replicated.pinSnapshot();
-    }
-
-    @Override
-    public boolean isSnapshotPinned() {
-        return replicated.isSnapshotPinned();
-    }
-
-    @Override
-    public boolean isFenced() {
-        return replicated.isFenced();
-    }
-
-    @Override
-    public void setLockWaitTimeout(Duration timeout) {
-        replicated.setLockWaitTimeout(timeout);
+    public LockOwnership getLockOwnership() {
+        return replicated.getLockOwnership();
     }
 
     @Override
@@ -129,36 +61,6 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
         return isTemporary(from)
                 ? new MapCursor(store.getRange(from, to), reverse)
                 : replicated.scan(from, to, reverse, columnMask, mode, waitPolicy);
-    }
-
-    @Override
-    public CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId) {
-        return replicated.replaceLockKeyspaces(newIdsByOldId);
-    }
-
-    @Override
-    public boolean holdsLockInKeyspace(int keyspaceId) {
-        return replicated.holdsLockInKeyspace(keyspaceId);
-    }
-
-    @Override
-    public void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
-        replicated.releaseUnconfirmedLocks(keyspaceIds);
-    }
-
-    @Override
-    public void releaseDefinitionLocks() {
-        replicated.releaseDefinitionLocks();
-    }
-
-    @Override
-    public void setExcludesReferences(boolean excludesReferences) {
-        replicated.setExcludesReferences(excludesReferences);
-    }
-
-    @Override
-    public void setChildKeyspaces(ChildKeyspaces childKeyspaces) {
-        replicated.setChildKeyspaces(childKeyspaces);
     }
 
     @Override
@@ -327,61 +229,6 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
         Transaction retry = replicated.beginRetry();
         close();
         return retry;
-    }
-
-    @Override
-    public void setLockOwner(long ownerId, int attempt) {
-        replicated.setLockOwner(ownerId, attempt);
-    }
-
-    @Override
-    public void setSkipsUnheldRows(boolean skipsUnheldRows) {
-        replicated.setSkipsUnheldRows(skipsUnheldRows);
-    }
-
-    @Override
-    public void setIgnoresOpenInserts(boolean ignoresOpenInserts) {
-        replicated.setIgnoresOpenInserts(ignoresOpenInserts);
-    }
-
-    @Override
-    public void setLockStream(long channelId, int streamId) {
-        replicated.setLockStream(channelId, streamId);
-    }
-
-    @Override
-    public long getLockId() {
-        return replicated.getLockId();
-    }
-
-    @Override
-    public void setCopy(boolean isCopy) {
-        replicated.setCopy(isCopy);
-    }
-
-    @Override
-    public void prepareMove() {
-        replicated.prepareMove();
-    }
-
-    @Override
-    public boolean holdsLocks() {
-        return replicated.holdsLocks();
-    }
-
-    @Override
-    public CompletableFuture<@Nullable Void> takeOverLocks() {
-        return replicated.takeOverLocks();
-    }
-
-    @Override
-    public @Nullable CompletableFuture<@Nullable Void> adoptLocks() {
-        return replicated.adoptLocks();
-    }
-
-    @Override
-    public @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements() {
-        return replicated.awaitSingleStatements();
     }
 
     @Override

@@ -58,7 +58,7 @@ class TableLockDeadlockTest {
         TransactionManager manager = database.getTransactionManager();
         CatalogCache cache = new CatalogCache(manager, Credential.NO_PASSWORD);
         try (Transaction drop = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-            drop.setLockWaitTimeout(DROP_TIMEOUT);
+            drop.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(DROP_TIMEOUT));
             CatalogEditor editor = BlockingTransactions.executeStatement(
                     drop, _ -> new CatalogEditor(drop, cache.getCatalog(drop), manager));
             CompletableFuture<TestResult> statement = statementSupplier.get();

@@ -57,9 +57,14 @@ final class ClientTransaction {
 
     void start() {
         record.discardAttempt();
-        transaction.setUpdateLocksAllowed(true);
-        transaction.setStatementKind(isAutocommit() ? StatementKind.AUTOCOMMIT : StatementKind.QUERY);
-        isSpeculative = isAutocommit() && retryCount == 0 && transaction.tryBeginSpeculativeStatement();
+        transaction.getStatementControl().setUpdateLocksAllowed(true);
+        transaction
+                .getStatementControl()
+                .updateLockPolicy(
+                        policy -> policy.withKind(isAutocommit() ? StatementKind.AUTOCOMMIT : StatementKind.QUERY));
+        isSpeculative = isAutocommit()
+                && retryCount == 0
+                && transaction.getStatementControl().tryBeginSpeculativeStatement();
         beginStatement();
     }
 
@@ -78,13 +83,20 @@ final class ClientTransaction {
             // lock.
             StatementKind appendKind = record.getId() % 2 == 0 ? StatementKind.APPEND : StatementKind.COUNTED_APPEND;
             StatementKind writeKind = operation.kind() == Operation.Kind.INSERT ? appendKind : StatementKind.WRITE;
-            transaction.setStatementKind(statement instanceof Statement.Read ? StatementKind.QUERY : writeKind);
+            transaction
+                    .getStatementControl()
+                    .updateLockPolicy(policy ->
+                            policy.withKind(statement instanceof Statement.Read ? StatementKind.QUERY : writeKind));
         }
         // Any first statement may skip the barrier, although only one that takes a lock gains by it.
-        boolean skipsBarrier =
-                isSpeculative || (!isAutocommit() && record.getId() % 2 == 0 && transaction.tryBeginLockingStatement());
+        boolean skipsBarrier = isSpeculative
+                || (!isAutocommit()
+                        && record.getId() % 2 == 0
+                        && transaction.getStatementControl().tryBeginLockingStatement());
         continueAfter(
-                skipsBarrier ? CompletableFuture.allOf() : transaction.beginStatement(),
+                skipsBarrier
+                        ? CompletableFuture.allOf()
+                        : transaction.getStatementControl().beginStatement(),
                 () -> executeStatement(statement, takesSnapshot));
     }
 
@@ -99,7 +111,7 @@ final class ClientTransaction {
             restartStatement(restart, statement, takesSnapshot);
             return;
         }
-        CompletableFuture<?> confirmation = transaction.confirmStatement();
+        CompletableFuture<?> confirmation = transaction.getStatementControl().acquireLocksAndValidate();
         continueAfter(confirmation.handle((_, _) -> true), () -> {
             try {
                 BlockingTransactions.awaitCompletion(confirmation);
@@ -121,7 +133,7 @@ final class ClientTransaction {
     private void restartStatement(RestartStatementException restart, Statement statement, boolean takesSnapshot) {
         transaction.rollbackTo(savepoints.getLast());
         continueAfter(restart.getReadyFuture(), () -> {
-            transaction.restartStatement();
+            transaction.getStatementControl().restartStatement();
             executeStatement(statement, takesSnapshot);
         });
     }

@@ -1,0 +1,48 @@
+package io.blipdb.replication;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one statement locks.
+ *
+ * @param waitTimeout the limit of each row lock wait
+ * @param children null unless the statement's EXCLUSIVE reads may lock foreign key parents. They then exclude the REFERENCED
+ *     reads of other transactions. For a row to which the transaction has referred itself, they do so from its next uncertified
+ *     read of these keyspaces on.
+ */
+public record LockPolicy(
+        StatementKind kind,
+        Duration waitTimeout,
+        Replay replay,
+        @Nullable ChildKeyspaces children) {
+    public static final LockPolicy DEFAULT =
+            new LockPolicy(StatementKind.QUERY, Duration.ofSeconds(50), Replay.NONE, null);
+
+    /**
+     * Why the statement is repeated after its client got the answer. It then waits for no lock that followed the original, and
+     * its rollbacks release nothing that later statements may need.
+     */
+    public enum Replay {
+        NONE,
+        CONFLICT,
+        /** SKIP_LOCKED also skips every row whose lock the transaction has not taken over. */
+        MOVE
+    }
+
+    public boolean isReplay() {
+        return replay != Replay.NONE;
+    }
+
+    public LockPolicy withKind(StatementKind newKind) {
+        return new LockPolicy(newKind, waitTimeout, replay, children);
+    }
+
+    public LockPolicy withWaitTimeout(Duration newTimeout) {
+        return new LockPolicy(kind, newTimeout, replay, children);
+    }
+
+    public LockPolicy withChildren(@Nullable ChildKeyspaces newChildren) {
+        return new LockPolicy(kind, waitTimeout, replay, newChildren);
+    }
+}

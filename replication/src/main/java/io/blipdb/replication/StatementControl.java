@@ -1,0 +1,104 @@
+package io.blipdb.replication;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol by which the statements of a {@link Transaction} run: begin, execute, acquire the locks and validate, and then
+ * reply or restart. The transaction's rules for threads and futures apply.
+ */
+public interface StatementControl {
+    /** Applies to the current statement and to later ones, also after {@link Transaction#beginRetry}. */
+    void setLockPolicy(LockPolicy policy);
+
+    LockPolicy getLockPolicy();
+
+    default void updateLockPolicy(UnaryOperator<LockPolicy> update) {
+        setLockPolicy(update.apply(getLockPolicy()));
+    }
+
+    /**
+     * Starts a statement that reads or writes data. The first call, and every call at READ COMMITTED, waits for a read
+     * barrier and takes a snapshot; other calls return a completed future.
+     */
+    CompletableFuture<@Nullable Void> beginStatement();
+
+    /**
+     * Starts the transaction's only statement on the local snapshot, without a read barrier. All its reads and the
+     * whole catalog are certified at every isolation level, so a commit with writes proves that they were current. Any
+     * other outcome is valid only after {@link #acquireLocksAndValidate}. NOWAIT and SKIP_LOCKED fail with CONFLICT.
+     *
+     * @return false if the snapshot may be far behind; the caller then uses {@link #beginStatement}
+     */
+    boolean tryBeginSpeculativeStatement();
+
+    /**
+     * Starts the transaction's first statement on the local snapshot. The request for its locks then takes the place of
+     * the read barrier. Its result, and an error too, is valid only after {@link #acquireLocksAndValidate}.
+     *
+     * @return false if the caller has to use {@link #beginStatement}
+     */
+    boolean tryBeginLockingStatement();
+
+    /**
+     * Follows the execution of each statement, also of one that has failed and was rolled back, before the client sees
+     * anything. It takes the statement's locks, and checks that their rows are unchanged since the snapshot. For a
+     * speculative statement without writes it also waits for a read barrier and checks all reads.
+     *
+     * <p>If the future fails, which it may with {@link RestartStatementException}, the caller rolls back to the
+     * statement's savepoint and discards its output.
+     */
+    CompletableFuture<@Nullable Void> acquireLocksAndValidate();
+
+    /**
+     * Prepares to execute the current statement again after a {@link RestartStatementException}. It may move the
+     * snapshot forward, so {@link Transaction#getCatalogVersion()} may change. It does not wait or throw.
+     */
+    void restartStatement();
+
+    /** Cancels the wait for a lock or snapshot, if any, of a statement that has failed. The transaction stays open. */
+    void cancelStatement();
+
+    /**
+     * Precedes each piece of output, or other effect, after which the statement cannot be executed again. It confirms
+     * the statement so far. The first call may still restart it; later ones block the calling thread.
+     */
+    void disableStatementRestart();
+
+    /**
+     * Declares, before the first statement, that it is the only one and writes nothing. Plain reads are then not
+     * recorded, and a write throws {@link IllegalStateException} at commit.
+     */
+    void declareSingleQuery();
+
+    /** With false, a read that needs the disk throws {@link WouldBlockException}. The default is true. */
+    void setBlockingAllowed(boolean blockingAllowed);
+
+    /**
+     * With true, a read may wait for a lock if it is contended and its recent readers went on to change what they read.
+     * That can move the snapshot forward, but never fails the read. The default is false.
+     */
+    void setUpdateLocksAllowed(boolean allowed);
+
+    /** Makes a statement fail with CONFLICT where it would move the snapshot. READ COMMITTED is unaffected. */
+    void pinSnapshot();
+
+    boolean isSnapshotPinned();
+
+    /** Returns whether a recent edit of the catalog, such as a lock on a table that it has written, will fail its commit. */
+    boolean isFenced();
+
+    /**
+     * Releases the locks in {@code keyspaceIds} in the background, unless an earlier statement has locked or written there.
+     * They are then those of a discarded execution, which was granted them behind a table lock.
+     */
+    void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds);
+
+    /**
+     * A statement that changes of its {@link Transaction#requireUnchanged catalog records} keep restarting locks those records. This
+     * releases such locks in the background, before the statement waits for something that the lock table does not know.
+     */
+    void releaseDefinitionLocks();
+}

@@ -1,0 +1,429 @@
+package io.blipdb.replication.transaction;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.blipdb.replication.transaction.ReplicatedTransaction.COMPLETED;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementControl;
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.RowLockMode;
+import io.blipdb.replication.snapshot.SharedSnapshot;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The sequence of one transaction's statements: which snapshot each reads, and what it records of its reads. */
+final class TransactionStatements implements StatementControl {
+    /** From this retry on, a transaction first locks everything that its predecessor used. */
+    private static final int FIRST_LOCKING_RETRY = 2;
+
+    private static final Access CATALOG_READ = new Access(
+            AccessKind.READ,
+            Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
+            Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID),
+            ColumnMask.ALL);
+
+    /** A writeset needs at least one access. */
+    private static final Access UNWRITTEN_KEY_READ =
+            Access.ofKey(AccessKind.READ, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
+
+    private final TransactionServices services;
+    private final IsolationLevel isolationLevel;
+    private final TransactionSettings settings;
+    private final TransactionSnapshot snapshot;
+
+    /** Created on demand: a point query needs none, and other statements need none while they wait for a barrier. */
+    private @Nullable TransactionData data;
+
+    private int retryCount;
+    private List<Lock> plannedLocks = List.of();
+
+    private boolean localRead;
+    private boolean singleQuery;
+    private boolean speculative;
+    private boolean updateLocksAllowed;
+    private boolean certifiesReads;
+    private boolean ended;
+
+    TransactionStatements(
+            TransactionServices services,
+            IsolationLevel isolationLevel,
+            TransactionSettings settings,
+            TransactionSnapshot snapshot) {
+        this.services = services;
+        this.isolationLevel = isolationLevel;
+        this.settings = settings;
+        this.snapshot = snapshot;
+    }
+
+    /** Starts on the local snapshot, which needs neither a barrier nor a quorum. */
+    void beginLocalRead() {
+        localRead = true;
+        snapshot.takeLatest();
+    }
+
+    /** Continues after {@code predecessor}, which has failed with {@code accesses}. */
+    void beginRetry(TransactionStatements predecessor, List<Access> accesses) {
+        retryCount = predecessor.retryCount + 1;
+        updateLocksAllowed = predecessor.updateLocksAllowed;
+        singleQuery = predecessor.singleQuery;
+        if (retryCount >= FIRST_LOCKING_RETRY) {
+            List<Access> lockedAccesses = new ArrayList<>(accesses);
+            lockedAccesses.remove(CATALOG_READ);
+            plannedLocks = planLocks(LockSets.omitCounterReads(lockedAccesses, lockedAccesses));
+        }
+    }
+
+    private List<Lock> planLocks(List<Access> accesses) {
+        List<Lock> references = new ArrayList<>();
+        List<Access> otherAccesses = new ArrayList<>();
+        for (Access access : accesses) {
+            if (access.kind() == AccessKind.REFERENCE && access.end() == null) {
+                references.add(Lock.ofKey(access.key(), RowLockMode.REFERENCE));
+            } else {
+                otherAccesses.add(access);
+            }
+        }
+        List<Lock> otherLocks = LockSets.coverLocks(LockSets.toLocks(otherAccesses));
+        List<Lock> locks = LockSets.addReferences(otherLocks, references);
+        return locks.size() == otherLocks.size() + references.size()
+                ? locks
+                : LockSets.coverLocks(LockSets.toLocks(accesses));
+    }
+
+    @Override
+    public void setLockPolicy(LockPolicy policy) {
+        settings.setPolicy(policy);
+    }
+
+    @Override
+    public LockPolicy getLockPolicy() {
+        return settings.getPolicy();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> beginStatement() {
+        checkState(!ended, "The transaction has ended");
+        if (singleQuery && data == null && plannedLocks.isEmpty() && !snapshot.isPresent()) {
+            return services.appliedState().isPrimary()
+                    ? snapshot.takeOnFirstUse(snapshot.requestBarrier())
+                    : createNotPrimaryFuture();
+        }
+        cancelStatement();
+        if (snapshot.isPresent()) {
+            endPreviousStatement();
+            getData().getLocks().beginStatement(isolationLevel == IsolationLevel.READ_COMMITTED);
+        }
+        if (!localRead && !services.appliedState().isPrimary()) {
+            return createNotPrimaryFuture();
+        }
+        if (localRead
+                || (snapshot.isPresent()
+                        && !snapshot.isUnverified()
+                        && isolationLevel != IsolationLevel.READ_COMMITTED)) {
+            return COMPLETED;
+        }
+        CompletableFuture<@Nullable Void> barrier =
+                plannedLocks.isEmpty() ? snapshot.requestBarrier() : acquirePlannedLocks();
+        return snapshot.isPresent()
+                ? snapshot.advanceAfter(barrier, getData().getTable())
+                : snapshot.takeLatestAfter(barrier);
+    }
+
+    private void endPreviousStatement() {
+        if (snapshot.isUnverified()) {
+            // It failed before its confirmation, so the client has learned nothing from it.
+            getData().discardStatement();
+        } else if (isolationLevel == IsolationLevel.READ_COMMITTED) {
+            getData().removeSnapshotReads();
+        }
+        getData().endStatement();
+    }
+
+    private CompletableFuture<@Nullable Void> acquirePlannedLocks() {
+        List<Lock> locks = plannedLocks;
+        plannedLocks = List.of();
+        CompletableFuture<@Nullable Void> wait = services.locks()
+                .acquireLocks(
+                        settings.getLockOwner(),
+                        locks,
+                        locks,
+                        LockPurpose.PROGRESS,
+                        settings.getLockWaitTimeoutNanos());
+        return snapshot.continueAfter(wait == null ? COMPLETED : wait, snapshot::requestBarrier);
+    }
+
+    @Override
+    public boolean tryBeginLockingStatement() {
+        checkState(!ended, "The transaction has ended");
+        if (snapshot.isPresent()
+                || !plannedLocks.isEmpty()
+                || !services.appliedState().isPrimary()) {
+            return false;
+        }
+        snapshot.takeUnverified();
+        return true;
+    }
+
+    @Override
+    public boolean tryBeginSpeculativeStatement() {
+        checkState(!ended && !snapshot.isPresent(), "A speculative statement must be the first of its transaction");
+        speculative = plannedLocks.isEmpty()
+                && services.appliedState().isPrimary()
+                && services.committer().hasRecentCommit();
+        if (speculative) {
+            snapshot.takeLatest();
+        }
+        return speculative;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> acquireLocksAndValidate() {
+        if (data == null && !speculative && !snapshot.isUnverified()) {
+            return COMPLETED;
+        }
+        try {
+            snapshot.closeCursors();
+            if (isolationLevel == IsolationLevel.READ_COMMITTED
+                    && !certifiesReads
+                    && !settings.getStatementKind().isSingleStatement()) {
+                getData().unclaimRejectedRows();
+            }
+            CompletableFuture<@Nullable Void> confirmation =
+                    getData().getLocks().acquireLocksAndValidate();
+            return speculative && !hasWrites() && !getData().getLocks().followsLogRound()
+                    ? snapshot.continueAfter(confirmation, this::confirmSpeculativeReads)
+                    : confirmation;
+        } catch (RestartStatementException | TransactionException failure) {
+            return CompletableFuture.<@Nullable Void>failedFuture(failure);
+        }
+    }
+
+    private CompletableFuture<@Nullable Void> confirmSpeculativeReads() {
+        endLastStatement();
+        return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getTable());
+    }
+
+    @Override
+    public void restartStatement() {
+        getData().discardStatement();
+        if ((updateLocksAllowed || snapshot.isUnverified() || settings.getStatementKind() == StatementKind.AUTOCOMMIT)
+                && getData().getTable().getAccesses().isEmpty()) {
+            // Nothing depends on the old snapshot, on which a statement that has waited for a lock would restart again.
+            snapshot.moveToLatest();
+        }
+    }
+
+    @Override
+    public void cancelStatement() {
+        snapshot.cancelAdvance();
+        if (settings.hasLockOwner()) {
+            services.locks().cancelWait(settings.getLockOwner());
+        }
+        if (!ended && data != null) {
+            if (data.getLocks().hasFailedConfirmation()) {
+                data.discardStatement();
+            }
+            data.releaseUnusedLocks();
+        }
+    }
+
+    @Override
+    public void disableStatementRestart() {
+        getData().disableRestart();
+    }
+
+    @Override
+    public void declareSingleQuery() {
+        singleQuery = true;
+    }
+
+    @Override
+    public void setBlockingAllowed(boolean blockingAllowed) {
+        snapshot.setBlockingAllowed(blockingAllowed);
+    }
+
+    @Override
+    public void setUpdateLocksAllowed(boolean allowed) {
+        updateLocksAllowed = allowed;
+        if (data != null) {
+            data.getUpdateLocks().setEnabled(allowed);
+        }
+    }
+
+    @Override
+    public void pinSnapshot() {
+        setUpdateLocksAllowed(false);
+        if (isolationLevel != IsolationLevel.READ_COMMITTED) {
+            snapshot.pin();
+        }
+    }
+
+    @Override
+    public boolean isSnapshotPinned() {
+        return snapshot.isPinned();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return hasWrites()
+                && getData().getTable().getAccesses().stream()
+                        .anyMatch(access -> access.kind() == AccessKind.READ
+                                && Keys.getKeyspaceId(access.key()) == Keys.CATALOG_KEYSPACE_ID
+                                && services.appliedState()
+                                        .getWindow()
+                                        .hasConflict(
+                                                access, snapshot.getCurrent().getSeqno()));
+    }
+
+    @Override
+    public void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
+        getData().getLocks().releaseUnconfirmedLocks(keyspaceIds);
+    }
+
+    @Override
+    public void releaseDefinitionLocks() {
+        getData().getLocks().releaseDefinitionLocks();
+    }
+
+    TransactionData getData() {
+        if (data == null) {
+            data = new TransactionData(services, settings, snapshot, isolationLevel);
+            data.getUpdateLocks().setEnabled(updateLocksAllowed);
+        }
+        return data;
+    }
+
+    private void endLastStatement() {
+        cancelStatement();
+        if (speculative) {
+            // Privileges and table locks are checked in a cached catalog, so their reads are not recorded by key.
+            getData().getTable().addAccess(CATALOG_READ);
+        }
+        getData().endStatement();
+    }
+
+    /** Leaves a writeset that cannot conflict, and only records its tag and releases the locks. */
+    private void discardReads() {
+        getData().releaseResources();
+        data = null;
+        snapshot.moveToLatest();
+        getData().getTable().addAccess(UNWRITTEN_KEY_READ);
+    }
+
+    void discardState() {
+        ended = true;
+        snapshot.closeCursors();
+        if (data != null) {
+            data.releaseResources();
+        }
+        SharedSnapshot detached = snapshot.detach();
+        if (detached != null) {
+            detached.close();
+        }
+    }
+
+    boolean certifyReadsIfHot(byte[] counterKey) {
+        ContentionTracker contention = services.contention();
+        if (!certifiesReads
+                && getData().getLocks().isHotCounter(counterKey)
+                && !contention.isObservedCounter(counterKey)) {
+            certifiesReads = true;
+            getData().certifySnapshotReads();
+        }
+        return certifiesReads;
+    }
+
+    /** Certification does not cover a row that is skipped, or that is reported as locked. */
+    void checkCertifiable(LockMode mode, LockWaitPolicy waitPolicy) {
+        if (speculative && mode != LockMode.PLAIN && waitPolicy != LockWaitPolicy.WAIT) {
+            throw new TransactionException(
+                    TransactionException.Reason.CONFLICT, "A speculative statement cannot use " + waitPolicy);
+        }
+    }
+
+    /** Returns null for a read that is not recorded. */
+    @Nullable
+    AccessKind getAccessKind(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
+        if (mode == LockMode.PLAIN && (certifiesReads || speculative)) {
+            return AccessKind.READ;
+        }
+        if (mode.isExamined() && (certifiesReads || settings.getStatementKind().isSingleStatement())) {
+            return AccessKind.READ;
+        }
+        if (mode == LockMode.PLAIN && isWriteAtRepeatableRead()) {
+            getData().getLocks().claimCurrentPlainReads();
+            return AccessKind.READ;
+        }
+        AccessKind kind =
+                ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
+        if ((kind == null || kind == AccessKind.SNAPSHOT_READ) && data != null) {
+            data.getLocks().recordUncertifiedRead(key, waitPolicy, isolationLevel);
+        }
+        return kind;
+    }
+
+    /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */
+    private boolean isWriteAtRepeatableRead() {
+        return isolationLevel == IsolationLevel.REPEATABLE_READ
+                && switch (settings.getStatementKind()) {
+                    case WRITE, APPEND, COUNTED_APPEND, LOCKING_WRITE -> true;
+                    case AUTOCOMMIT -> !singleQuery;
+                    case QUERY, CONTENDED_QUERY, BACKGROUND -> false;
+                };
+    }
+
+    CompletableFuture<@Nullable Void> createNotPrimaryFuture() {
+        return CompletableFuture.<@Nullable Void>failedFuture(
+                services.appliedState().createRefusal());
+    }
+
+    /** Returns null if the transaction has recorded nothing so far. */
+    @Nullable
+    TransactionData findData() {
+        return data;
+    }
+
+    boolean allowsUpdateLocks() {
+        return updateLocksAllowed;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** Ends the last statement for a commit, which takes over the data. */
+    void prepareCommit() {
+        checkState(!localRead && !singleQuery, "A read-only transaction has writes");
+        endLastStatement();
+        if (!hasWrites()) {
+            discardReads();
+        }
+        ended = true;
+    }
+
+    /** Returns how a plain read is recorded, or null if it is not. */
+    @Nullable
+    AccessKind getPlainReadKind() {
+        return certifiesReads ? AccessKind.READ : ReadKinds.getKind(LockMode.PLAIN, isolationLevel, snapshot);
+    }
+
+    private boolean hasWrites() {
+        return data != null && data.getWriteCount() > 0;
+    }
+}
