@@ -7,7 +7,7 @@ A backup was a directory on the node's machine, in plain text, and each one had 
 ## Decisions
 
 **The command uploads, not the node.** The node writes its usual verified backup, as hard links within the data directory. So the node never holds the passphrase or the credentials,
-and the SDK and Tink (34 jars, 14 MB) stay off the class path of nodes and routers. The command opens the files and deletes them at once, so a kill during the upload pins no disk space.
+and the SDK and Tink (34 jars, 14 MB) are not loaded by a node unless it archives to S3. The command opens the files and deletes them at once, so a kill during the upload pins no disk space.
 
 **Chunks of 8 MiB, each one object.** Multipart uploads would leave invisible parts after a kill, and need a streaming cipher that can restart for a retry. A chunk in memory is encrypted,
 retried and authenticated whole.

@@ -1,9 +1,5 @@
 package io.blipdb.server.migration;
 
-import static io.blipdb.server.migration.Queries.executeStatement;
-import static io.blipdb.server.migration.Queries.queryRows;
-
-import com.google.common.collect.ImmutableSet;
 import io.blipdb.server.migration.Finding.Severity;
 import io.blipdb.server.warmup.ScratchDatabase;
 import java.io.IOException;
@@ -20,14 +16,6 @@ import java.util.function.Consumer;
  * memory. So the engine's own errors and warnings are the findings, apart from {@link MariaDbDifferences}.
  */
 public final class MigrationCheck {
-    private static final ImmutableSet<String> SYSTEM_DATABASES =
-            ImmutableSet.of("information_schema", "mysql", "performance_schema", "sys");
-
-    /** Opens a new connection to the source. */
-    public interface Connector {
-        Connection openConnection() throws SQLException;
-    }
-
     private final Connector connector;
     private final Consumer<Finding> findings;
     private final ScratchDatabase scratch = new ScratchDatabase();
@@ -47,29 +35,22 @@ public final class MigrationCheck {
     public long checkSource(List<String> databases, long maxRowCount, int threadCount)
             throws IOException, SQLException {
         try (ScratchDatabase _ = scratch;
-                Connection source = openSource()) {
+                Connection source = connector.openReader()) {
             scratch.startInMemory();
             try (Connection target = openTarget()) {
                 SchemaCheck schema = new SchemaCheck(source, target, findings);
                 List<SchemaCheck.LoadedTable> tables =
-                        schema.loadDatabases(databases.isEmpty() ? listDatabases(source) : databases);
+                        schema.loadDatabases(SourceObject.selectDatabases(source, databases));
                 schema.loadAccounts();
                 long rowCount = checkRows(tables, maxRowCount, threadCount);
                 // The first connection may have timed out meanwhile.
-                try (Connection laterSource = openSource();
+                try (Connection laterSource = connector.openReader();
                         Connection laterTarget = openTarget()) {
                     new SettingsCheck(laterSource, laterTarget, findings).compareSettings();
                 }
                 return rowCount;
             }
         }
-    }
-
-    private static List<String> listDatabases(Connection source) throws SQLException {
-        return queryRows(source, "SHOW DATABASES").stream()
-                .map(List::getFirst)
-                .filter(name -> !SYSTEM_DATABASES.contains(name))
-                .toList();
     }
 
     private long checkRows(List<SchemaCheck.LoadedTable> tables, long maxRowCount, int threadCount) {
@@ -82,7 +63,7 @@ public final class MigrationCheck {
     }
 
     private long checkTable(SchemaCheck.LoadedTable table, long maxRowCount) {
-        try (Connection source = openSource();
+        try (Connection source = connector.openReader();
                 Connection target = openTarget()) {
             return new RowCheck(table, source, target).checkRows(maxRowCount, findings);
         } catch (SQLException error) {
@@ -91,28 +72,8 @@ public final class MigrationCheck {
         }
     }
 
-    private Connection openSource() throws SQLException {
-        return configureSession(
-                connector.openConnection(),
-                "SET SESSION TRANSACTION READ ONLY",
-                "SET sql_mode = '', time_zone = '+00:00', net_write_timeout = 3600, sql_select_limit = DEFAULT");
-    }
-
     private Connection openTarget() throws SQLException {
-        return configureSession(
-                scratch.openConnection(false),
-                "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO', time_zone = '+00:00', foreign_key_checks = 0");
-    }
-
-    private static Connection configureSession(Connection connection, String... statements) throws SQLException {
-        try {
-            for (String sql : statements) {
-                executeStatement(connection, sql);
-            }
-            return connection;
-        } catch (SQLException error) {
-            connection.close();
-            throw error;
-        }
+        Connector scratchConnector = () -> scratch.openConnection(false);
+        return scratchConnector.openWriter();
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.server.migration;
 
+import com.google.common.base.Ascii;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.parser.SqlText;
 import java.sql.Connection;
@@ -8,7 +9,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +65,23 @@ final class Queries {
             }
             return rows;
         }
+    }
+
+    /** Returns the first row by the lowercase labels of its columns, or an empty map. */
+    static Map<String, String> queryRecord(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            Map<String, String> values = new LinkedHashMap<>();
+            ResultSet result = statement.executeQuery(sql);
+            int columnCount = result.next() ? result.getMetaData().getColumnCount() : 0;
+            for (int column = 1; column <= columnCount; column++) {
+                values.put(Ascii.toLowerCase(result.getMetaData().getColumnLabel(column)), readText(result, column));
+            }
+            return values;
+        }
+    }
+
+    static boolean isMariaDb(Connection server) throws SQLException {
+        return server.getMetaData().getDatabaseProductVersion().contains("MariaDB");
     }
 
     static String quoteName(String database, String name) {

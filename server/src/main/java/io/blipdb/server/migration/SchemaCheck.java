@@ -5,7 +5,6 @@ import static io.blipdb.server.migration.Queries.queryRows;
 import static io.blipdb.server.migration.Queries.quoteName;
 import static io.blipdb.sql.catalog.SqlQuoting.quoteIdentifier;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.server.migration.Finding.Severity;
@@ -17,15 +16,6 @@ import java.util.function.Consumer;
 
 /** Executes the source's definitions and accounts on the scratch database {@code target}. */
 record SchemaCheck(Connection source, Connection target, Consumer<Finding> findings) {
-    private static final String OBJECT_QUERY = """
-            SELECT IF(table_type IN ('VIEW', 'SEQUENCE'), table_type, 'TABLE'), table_name FROM information_schema.tables WHERE table_schema = ?
-            UNION ALL SELECT routine_type, routine_name FROM information_schema.routines WHERE routine_schema = ?
-            UNION ALL SELECT 'TRIGGER', trigger_name FROM information_schema.triggers WHERE trigger_schema = ?
-            UNION ALL SELECT 'EVENT', event_name FROM information_schema.events WHERE event_schema = ?
-            ORDER BY 1, 2""";
-    private static final String PRIVILEGE_QUERY = """
-            SELECT privilege_type FROM information_schema.user_privileges
-            WHERE REPLACE(grantee, '''', '') = CURRENT_USER() AND privilege_type IN ('SELECT', 'TRIGGER', 'EVENT')""";
     private static final String EXPRESSION_DEFAULT_QUERY = """
             SELECT column_name FROM information_schema.columns
             WHERE table_schema = ? AND table_name = ? AND extra LIKE '%DEFAULT_GENERATED%' ORDER BY ordinal_position""";
@@ -42,11 +32,8 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
 
     /** Returns the tables that the scratch database has accepted. */
     List<LoadedTable> loadDatabases(List<String> databases) throws SQLException {
-        if (queryRows(source, PRIVILEGE_QUERY).size() < 3) {
-            findings.accept(new Finding(
-                    Severity.UNCHECKED,
-                    "hidden objects",
-                    "grant SELECT, SHOW VIEW, TRIGGER and EVENT on *.* to this account itself"));
+        if (!SourceObject.canSeeAll(source)) {
+            findings.accept(new Finding(Severity.UNCHECKED, "hidden objects", SourceObject.PRIVILEGE_ADVICE));
         }
         List<LoadedTable> tables = new ArrayList<>();
         List<Definition> views = new ArrayList<>();
@@ -61,16 +48,15 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
             }
             target.setCatalog(database);
             source.setCatalog(database);
-            for (List<String> object : queryRows(source, OBJECT_QUERY, database, database, database, database)) {
-                String kind = object.getFirst();
-                String name = quoteName(database, object.getLast());
-                String subject = Ascii.toLowerCase(kind) + " " + name;
-                for (String sql : readStatements(subject, "SHOW CREATE " + kind + " " + name, "CREATE ")) {
+            for (SourceObject object : SourceObject.listObjects(source, database)) {
+                String kind = object.kind();
+                String subject = object.formatSubject();
+                for (String sql : readStatements(subject, object.formatShowCreate(), "CREATE ")) {
                     reportMariaDbDifferences(subject, sql);
                     if (kind.equals("VIEW")) {
                         views.add(new Definition(subject, database, sql));
                     } else if (loadStatement(subject, sql) && kind.equals("TABLE")) {
-                        tables.add(new LoadedTable(database, object.getLast()));
+                        tables.add(new LoadedTable(database, object.name()));
                         reportExpressionDefaults(subject, tables.getLast());
                     }
                 }
@@ -81,7 +67,7 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
     }
 
     private void reportMariaDbDifferences(String subject, String definition) throws SQLException {
-        if (isSourceMariaDb()) {
+        if (Queries.isMariaDb(source)) {
             MariaDbDifferences.listDifferences(definition)
                     .forEach(message -> findings.accept(new Finding(Severity.DIFFERS, subject, message)));
         }
@@ -89,7 +75,7 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
 
     /** A backup job that works on MariaDB would lose these columns without an error. */
     private void reportExpressionDefaults(String subject, LoadedTable table) throws SQLException {
-        if (!isSourceMariaDb()) {
+        if (!Queries.isMariaDb(source)) {
             return;
         }
         for (List<String> column : queryRows(target, EXPRESSION_DEFAULT_QUERY, table.database(), table.name())) {
@@ -99,10 +85,6 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
                     "mydumper 0.10 omits column %s from a dump of BlipDB, as of MySQL 8, because its default is an expression; use mysqldump or mariadb-dump"
                             .formatted(quoteIdentifier(column.getFirst()))));
         }
-    }
-
-    private boolean isSourceMariaDb() throws SQLException {
-        return source.getMetaData().getDatabaseProductVersion().contains("MariaDB");
     }
 
     void loadAccounts() throws SQLException {
