@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts conflicts and waits by key, and decides which keys are worth an explicit lock. Thread-safe. */
@@ -44,11 +43,11 @@ public final class ContentionTracker {
 
     private final Ticker ticker;
 
-    /** A decaying maximum of the keys that were refused to one SKIP LOCKED request. */
-    private final AtomicInteger expectedDeniedCount = new AtomicInteger();
+    private final ScanQueues scanQueues;
 
     public ContentionTracker(Ticker ticker) {
         this.ticker = ticker;
+        this.scanQueues = new ScanQueues(ticker);
         this.lastUseNanosByHotCounter = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(MAX_KEY_COUNT)
@@ -109,12 +108,8 @@ public final class ContentionTracker {
         return isHot;
     }
 
-    public void recordDeniedCount(int deniedCount) {
-        expectedDeniedCount.updateAndGet(count -> Math.max(deniedCount, count - Math.ceilDiv(count, 64)));
-    }
-
-    public int getExpectedDeniedCount() {
-        return expectedDeniedCount.get();
+    public ScanQueues getScanQueues() {
+        return scanQueues;
     }
 
     public synchronized List<HotKey> getHotKeys() {
@@ -134,6 +129,7 @@ public final class ContentionTracker {
     }
 
     void onTick(long nowNanos) {
+        scanQueues.onTick(nowNanos);
         contendedSinceNanosByKey
                 .values()
                 .removeIf(contendedSinceNanos -> nowNanos - contendedSinceNanos > CONTENDED_NANOS);

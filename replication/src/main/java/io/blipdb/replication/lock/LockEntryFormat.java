@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.codec.BinaryReader;
@@ -11,6 +12,7 @@ import io.blipdb.replication.lock.LockCommand.Release;
 import io.blipdb.replication.lock.LockCommand.Revoke;
 import io.blipdb.replication.lock.LockCommand.TakeOver;
 import io.blipdb.replication.lock.LockCommand.TryAcquire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -40,13 +42,16 @@ public final class LockEntryFormat {
 
     static byte[] encodeEntry(List<LockCommand> commands) {
         BinaryWriter writer = new BinaryWriter(96 * commands.size()).writeByte(Writeset.LOCK_ENTRY_TYPE);
-        writer.writeList(commands, command -> writeCommand(writer.writeLong(command.transactionId()), command));
+        List<List<Lock>> candidateLists = new ArrayList<>();
+        writer.writeList(
+                commands, command -> writeCommand(writer.writeLong(command.transactionId()), command, candidateLists));
         return writer.toByteArray();
     }
 
     static List<LockCommand> decodeEntry(byte[] payload) {
         var reader = new BinaryReader(payload, 1);
-        return reader.readList(() -> readCommand(reader, reader.readLong()));
+        List<List<Lock>> candidateLists = new ArrayList<>();
+        return reader.readList(() -> readCommand(reader, reader.readLong(), candidateLists));
     }
 
     static void writeLocks(BinaryWriter writer, List<Lock> locks) {
@@ -85,7 +90,7 @@ public final class LockEntryFormat {
                         : null);
     }
 
-    private static void writeCommand(BinaryWriter writer, LockCommand command) {
+    private static void writeCommand(BinaryWriter writer, LockCommand command, List<List<Lock>> candidateLists) {
         switch (command) {
             case Acquire request -> {
                 writeRequestHeader(writer, ACQUIRE, request.requestId(), request.identity());
@@ -94,7 +99,8 @@ public final class LockEntryFormat {
             }
             case TryAcquire request -> {
                 writeRequestHeader(writer, TRY_ACQUIRE, request.requestId(), request.identity());
-                writeLocks(writer.writeVarint(request.maxCount()).writeVarint(request.sinceSeqno()), request.locks());
+                writer.writeVarint(request.maxCount()).writeVarint(request.sinceSeqno());
+                writeCandidates(writer, request.locks(), candidateLists);
             }
             case TakeOver request ->
                 request.identity().writeTo(writer.writeByte(TAKE_OVER).writeVarint(request.requestId()));
@@ -113,6 +119,26 @@ public final class LockEntryFormat {
         }
     }
 
+    /** A list that is the same instance as one of the entry's {@code earlierLists} is written as its number, from 1. */
+    @SuppressWarnings("ReferenceEquality")
+    private static void writeCandidates(BinaryWriter writer, List<Lock> locks, List<List<Lock>> earlierLists) {
+        int listNumber = Iterables.indexOf(earlierLists, earlier -> earlier == locks) + 1;
+        writer.writeVarint(listNumber);
+        if (listNumber == 0) {
+            writeLocks(writer, locks);
+            earlierLists.add(locks);
+        }
+    }
+
+    private static List<Lock> readCandidates(BinaryReader reader, List<List<Lock>> earlierLists) {
+        int listNumber = reader.readVarintAsInt();
+        if (listNumber > 0) {
+            return earlierLists.get(listNumber - 1);
+        }
+        earlierLists.add(readLocks(reader));
+        return earlierLists.getLast();
+    }
+
     private static void writeRequestHeader(BinaryWriter writer, int type, long requestId, OwnerIdentity identity) {
         identity.writeTo(writer.writeByte(identity.hasStream() ? type | STREAM_FLAG : type)
                 .writeVarint(requestId));
@@ -126,7 +152,7 @@ public final class LockEntryFormat {
         return (type & STREAM_FLAG) == 0 ? identity : identity.withStream(reader.readLong(), reader.readVarintAsInt());
     }
 
-    private static LockCommand readCommand(BinaryReader reader, long transactionId) {
+    private static LockCommand readCommand(BinaryReader reader, long transactionId, List<List<Lock>> candidateLists) {
         int type = reader.readByte();
         return switch (type) {
             case ACQUIRE, ACQUIRE | STREAM_FLAG ->
@@ -144,7 +170,7 @@ public final class LockEntryFormat {
                         readIdentity(reader, type),
                         reader.readVarintAsInt(),
                         reader.readVarint(),
-                        readLocks(reader));
+                        readCandidates(reader, candidateLists));
             case TAKE_OVER -> new TakeOver(transactionId, reader.readVarint(), OwnerIdentity.readFrom(reader));
             case RELEASE -> new Release(transactionId, reader.readVarint());
             case REPLACE_KEYSPACES ->

@@ -362,6 +362,25 @@ public final class LockManager {
                 Long.MAX_VALUE);
     }
 
+    /** Like {@link #requestAvailableLocks}. The scan has just skipped the rows with implicit locks, so none is converted. */
+    public CompletableFuture<@Nullable Void> requestSharedCandidates(LockOwner owner, SharedScan scan, int maxCount) {
+        CompletableFuture<@Nullable Void> failure = findRefusal();
+        if (failure != null) {
+            return failure;
+        }
+        return sendRequest(
+                owner,
+                List.of(),
+                id -> new LockCommand.TryAcquire(
+                        owner.id, id, owner.identity, maxCount, scan.getSeqno(), scan.getLocks()),
+                LockPurpose.PROGRESS,
+                Long.MAX_VALUE);
+    }
+
+    public List<Lock> listHeldLocks(LockOwner owner) {
+        return table.listLocks(owner.id);
+    }
+
     /** Returns the locks that were refused. The table stops at the last one that it grants, so later ones were not. */
     public List<Lock> listDenied(LockOwner owner, List<Lock> locks, int maxCount) {
         List<Lock> denied = new ArrayList<>();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.blipdb.group.Group;
 import io.blipdb.replication.metrics.Stage;
 import io.blipdb.replication.metrics.TimedBroadcast;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,24 +146,35 @@ public final class LockOutbox {
     /** An entry is no larger than the largest request, since every member holds it as a whole. */
     private static List<Entry> partitionCommands(List<LockCommand> commands) {
         List<Entry> entries = new ArrayList<>(1);
+        Set<List<Lock>> candidateLists = Sets.newIdentityHashSet();
         int startIndex = 0;
         long weightBytes = 0;
         for (int index = 0; index < commands.size(); index++) {
-            long commandBytes = 0;
             LockCommand command = commands.get(index);
-            for (Lock lock : Iterables.concat(command.locks(), command.releasedLocks())) {
-                commandBytes += lock.getWeightBytes();
-            }
+            long commandBytes = computeAddedWeight(command, candidateLists);
             if (index - startIndex == MAX_COMMANDS_PER_ENTRY
                     || (index > startIndex && weightBytes + commandBytes > LockSets.MAX_WEIGHT_BYTES)) {
                 entries.add(new Entry(commands.subList(startIndex, index)));
                 startIndex = index;
                 weightBytes = 0;
+                candidateLists.clear();
+                commandBytes = computeAddedWeight(command, candidateLists);
             }
             weightBytes += commandBytes;
         }
         entries.add(new Entry(commands.subList(startIndex, commands.size())));
         return entries;
+    }
+
+    /** An entry holds each of its {@code candidateLists} once. */
+    private static long computeAddedWeight(LockCommand command, Set<List<Lock>> candidateLists) {
+        long weightBytes = 0;
+        if (!(command instanceof LockCommand.TryAcquire) || candidateLists.add(command.locks())) {
+            for (Lock lock : Iterables.concat(command.locks(), command.releasedLocks())) {
+                weightBytes += lock.getWeightBytes();
+            }
+        }
+        return weightBytes;
     }
 
     private boolean isDue(long nowNanos) {

@@ -125,8 +125,9 @@ final class SharedLockTable {
     void applyCommands(List<LockCommand> commands, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {
         prefetcher.prefetchRequests(table.getRules(), commands);
         changeTable(current -> {
+            var cursors = new CandidateCursors(current.getRules(), changedSince);
             for (int index = 0; index < commands.size(); index++) {
-                current.applyCommand(commands.get(index), memberId, seqno, changedSince);
+                current.applyCommand(cursors.omitTakenRows(commands.get(index)), memberId, seqno, changedSince);
             }
         });
     }

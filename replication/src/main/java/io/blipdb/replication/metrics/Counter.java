@@ -22,6 +22,8 @@ public enum Counter {
     WITHDRAWN_LOCK_REQUESTS,
     /** Local transactions whose locks were taken while this node was silent or behind. */
     REVOKED_LOCK_HOLDERS,
+    /** The rows that SKIP LOCKED reads have loaded and requested. A shared scan counts once. */
+    SKIP_LOCKED_CANDIDATES,
     /** Reads that waited for an update lock, or for the snapshot that follows it. */
     UPDATE_LOCK_WAITS,
     DEADLOCKS,

@@ -105,6 +105,7 @@ final class TransactionLocks {
     /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
     private @Nullable Set<Lock> deniedLocks;
 
+    private @Nullable ScanTurns scanTurns;
     private boolean restartAllowed = true;
     private boolean isConfirming;
     private boolean hasAwaitedHolders;
@@ -174,6 +175,7 @@ final class TransactionLocks {
         discardClaims();
         deniedLocks = null;
         skippingLocks.clear();
+        scanTurns = null;
         restartAllowed = true;
         hasAwaitedHolders = false;
         holdsOnlyUnconfirmedLocks = false;
@@ -347,11 +349,18 @@ final class TransactionLocks {
             }
         }
         if (isAdvanceRefused) {
-            snapshot.examineLatest();
-            if (hasOutdatedDefinition()) {
-                throw restartStaleStatement();
-            }
+            examineLatestSnapshot();
         }
+    }
+
+    /** Makes the SKIP LOCKED scans of this execution see the latest commits, and returns the seqno of their snapshot. */
+    @CanIgnoreReturnValue
+    long examineLatestSnapshot() {
+        long seqno = snapshot.examineLatest().getSeqno();
+        if (hasOutdatedDefinition()) {
+            throw restartStaleStatement();
+        }
+        return seqno;
     }
 
     private void restartIfSnapshotCanAdvance() {
@@ -370,7 +379,16 @@ final class TransactionLocks {
     RowReservation beginReservation(long rowCount, AccessKind kind) {
         preferLatestSnapshot();
         recordSkippingRead();
-        return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
+        if (scanTurns == null) {
+            scanTurns = new ScanTurns(services, settings, snapshot, this, statement);
+        }
+        return new LockReservation(this, scanTurns, restartAllowed ? rowCount : 0, kind);
+    }
+
+    /** Records the {@code locks} that a shared scan has got for this statement, after its barrier. */
+    void recordSkippingLocks(List<Lock> locks) {
+        hasBarrier = true;
+        skippingLocks.addAll(locks);
     }
 
     /**
@@ -388,9 +406,9 @@ final class TransactionLocks {
                 : availability;
     }
 
-    /** Takes the first {@code maxCount} of {@code keys} that are available, and restarts the statement. */
-    RestartStatementException requestAvailableKeys(List<Lock> keys, int maxCount) {
-        return new RestartStatementException(requestAvailableLocks(keys, maxCount, getStatementSeqno()));
+    /** Takes the first {@code maxCount} of {@code keys} that are available. */
+    CompletableFuture<@Nullable Void> requestAvailableKeys(List<Lock> keys, int maxCount) {
+        return requestAvailableLocks(keys, maxCount, getStatementSeqno());
     }
 
     /** Releases {@code lock} without a wait, if only an earlier execution of this statement has needed it. */
@@ -626,7 +644,6 @@ final class TransactionLocks {
                 return deniesRow ? ReplicatedTransaction.COMPLETED : awaitTableLock(tableWait);
             }
             List<Lock> denied = manager.listDenied(owner, locks, maxCount);
-            services.contention().recordDeniedCount(denied.size());
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
             if (!snapshot.isUnverified() || sinceSeqno == Long.MAX_VALUE) {
                 addDeniedLocks(denied);

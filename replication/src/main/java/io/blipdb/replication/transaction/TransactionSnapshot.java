@@ -123,10 +123,11 @@ final class TransactionSnapshot {
     }
 
     /** Makes SKIP LOCKED examine the latest commits. The rows that it locks are validated against this snapshot. */
-    void examineLatest() {
+    SharedSnapshot examineLatest() {
         if (examined == null) {
             examined = services.appliedState().acquireSnapshot();
         }
+        return examined;
     }
 
     byte @Nullable [] readValue(byte[] key, LockWaitPolicy policy) {

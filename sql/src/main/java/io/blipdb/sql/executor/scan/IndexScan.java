@@ -7,6 +7,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.RowDecoder;
@@ -97,6 +98,10 @@ public record IndexScan(
             @Nullable Object[] frame,
             StatementContext context,
             RowConsumer consumer) {
+        RowReservation reservation = BatchReservation.findReservation(access, context);
+        if (reservation != null) {
+            reservation.stopSharing();
+        }
         Transaction transaction = context.getTransaction();
         // As in a scan, SKIP LOCKED does not state that an omitted row is absent.
         LockMode absentKeyMode =
@@ -117,6 +122,10 @@ public record IndexScan(
     }
 
     private Cursor openRange(KeyRange range, boolean isReverse, StatementContext context) {
+        RowReservation reservation = BatchReservation.findReservation(access, context);
+        if (reservation != null) {
+            reservation.beginScan(range.from());
+        }
         Transaction transaction = context.getTransaction();
         LockMode gapMode = access.isSemiConsistent() && layout.getIndex().isPrimary()
                 ? LockMode.EXAMINED
@@ -138,10 +147,13 @@ public record IndexScan(
             @Nullable Object[] frame,
             StatementContext context,
             RowConsumer consumer) {
+        RowReservation reservation = BatchReservation.findReservation(access, context);
         try (cursor) {
             skipper.skipEntries(cursor, context);
             while (cursor.next()) {
-                if (loadEntry(cursor, frame, context) && !consumer.acceptRow()) {
+                if (reservation != null && reservation.isSkipped(readPrimaryKey(cursor))) {
+                    context.countWork(RowWork.SCANNED);
+                } else if (loadEntry(cursor, frame, context) && !consumer.acceptRow()) {
                     return false;
                 }
             }
@@ -152,9 +164,18 @@ public record IndexScan(
     /** Like {@link #loadRow}, for the current entry of {@code cursor}. */
     boolean loadEntry(Cursor cursor, @Nullable Object[] frame, StatementContext context) {
         context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
-        // The entries of a non-unique index have no value, and asking the store for one costs a native call.
-        byte[] value = layout.getIndex().unique() ? readValue(cursor) : EMPTY_VALUE;
-        return loadRow(cursor.getKey(), value, false, context, frame);
+        return loadRow(cursor.getKey(), readEntryValue(cursor), false, context, frame);
+    }
+
+    private byte[] readPrimaryKey(Cursor cursor) {
+        return layout.getIndex().isPrimary()
+                ? cursor.getKey()
+                : layout.getPrimaryKey(cursor.getKey(), readEntryValue(cursor));
+    }
+
+    /** The entries of a non-unique index have no value, and asking the store for one costs a native call. */
+    private byte[] readEntryValue(Cursor cursor) {
+        return layout.getIndex().unique() ? readValue(cursor) : EMPTY_VALUE;
     }
 
     private byte @Nullable [] fetchRow(byte[] key, boolean isPoint, Transaction transaction) {

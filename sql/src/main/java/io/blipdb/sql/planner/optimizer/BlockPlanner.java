@@ -209,11 +209,24 @@ final class BlockPlanner {
 
     private RowSource addReservation(RowSource source, BitSet liveSlots) {
         List<RowAccess> tables = findLockedTables();
-        return tables.size() == 1
-                        && skipsLockedRows()
-                        && (block.limit() != null || block.id().selectType() == Explanation.SelectType.PRIMARY)
-                ? new BatchReservation(source, tables.getFirst(), block.limit(), FrameSlots.of(liveSlots))
-                : source;
+        if (tables.size() != 1
+                || !skipsLockedRows()
+                || (block.limit() == null && block.id().selectType() != Explanation.SelectType.PRIMARY)) {
+            return source;
+        }
+        // Omitting a row of an outer-joined table creates a NULL-extended one. No other session locks a temporary row.
+        boolean skipsInScan = block.joins().getAllTables().stream()
+                .anyMatch(table -> table.getRelation() instanceof StoredRelation stored
+                        && stored.getAccess().isLocking()
+                        && !table.isOuterJoined()
+                        && !stored.getTable().isTemporary());
+        return new BatchReservation(
+                source,
+                tables.getFirst(),
+                block.limit(),
+                FrameSlots.of(liveSlots),
+                skipsInScan,
+                skipsInScan ? block.state().findScanInputs() : null);
     }
 
     private RowSource addLocking(RowSource source) {

@@ -172,17 +172,21 @@ final class IndexSelector {
                 paths.stream().map(IndexPath::getIndexName).distinct().collect(Collectors.joining(","));
         relation.getState().getExplanation().addAccess(relation, "index_merge", indexNames, rowCount);
         RowAccess access = relation.getAccess();
-        int keySlot =
-                access.keySlot() == RowAccess.NO_SLOT ? relation.getState().allocateSlot() : access.keySlot();
-        RowAccess keyedAccess = new RowAccess(
-                access.lockMode(), access.waitPolicy(), keySlot, access.valueSlot(), access.isSemiConsistent());
+        RowAccess keyedAccess = access.keySlot() != RowAccess.NO_SLOT
+                ? access
+                : new RowAccess(
+                        access.lockMode(),
+                        access.waitPolicy(),
+                        relation.getState().allocateSlot(),
+                        access.valueSlot(),
+                        access.isSemiConsistent());
         BitSet slots = new BitSet();
         relation.collectSlots(slots);
         return new Distinct(
                 new Concatenation(paths.stream()
                         .<RowSource>map(path -> path.buildScan(false, keyedAccess))
                         .toList()),
-                new HashKey(List.of(new RowValue(keySlot, SqlType.LONGBLOB, false))),
+                new HashKey(List.of(new RowValue(keyedAccess.keySlot(), SqlType.LONGBLOB, false))),
                 FrameSlots.of(slots));
     }
 }

@@ -6,6 +6,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.scan.KeyCondition;
+import io.blipdb.sql.executor.scan.ScanInputs;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.PlanningMemory;
@@ -47,6 +48,7 @@ public final class PlanningState {
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
     private final List<StoredRelation> storedRelations = new ArrayList<>();
     private @Nullable QueryBody clientBlock;
+    private @Nullable ScanInputs scanInputs;
     private double largestJoinRowCount;
     private int frameSize;
     private int tableCount;
@@ -232,6 +234,16 @@ public final class PlanningState {
     @SuppressWarnings("ReferenceEquality") // An equal block can be a subquery of the client's.
     public boolean isClientBlock(QueryBody block) {
         return block == clientBlock;
+    }
+
+    /** Declares that the client's block is the only one with a table, and has {@code inputs}, unless that is null. */
+    public void setScanInputs(@Nullable ScanInputs inputs) {
+        scanInputs = inputs;
+    }
+
+    @Nullable
+    ScanInputs findScanInputs() {
+        return scanInputs;
     }
 
     /** Records the estimated number of rows that the join of one query block examines. */

@@ -74,6 +74,9 @@ final class SelectBinder {
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindExpression(select.having()));
         Relation relation = finishBlock(from.getJoins(), having, select.distinct(), query);
         requireStableConditions(select, query);
+        if (scope.getState().isClientBlock(select)) {
+            scope.getState().setScanInputs(SharedScans.findInputs(select, query, from.getTables()));
+        }
         if (scope.getState().isDerivedTable(select)) {
             items.getOutputs().forEach(OutputColumn::restoreMemberType);
         }
