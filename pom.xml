@@ -11,6 +11,7 @@
     <module>group</module>
     <module>storage</module>
     <module>replication</module>
+    <module>program</module>
     <module>sql</module>
     <module>binlog</module>
     <module>router</module>

@@ -13,6 +13,8 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.session.program.BufferedResultSet;
+import io.blipdb.sql.session.program.CallResult;
 import io.blipdb.sql.type.codec.CellSelection;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
@@ -129,6 +131,17 @@ final class ConnectionOutput implements Client {
     }
 
     @Override
+    public void sendResultSet(BufferedResultSet resultSet) {
+        responses.writeResultSet(resultSet);
+        finishStatement(true);
+    }
+
+    @Override
+    public boolean acceptsMultipleResults() {
+        return responses.getCapabilities().contains(Capabilities.MULTI_RESULTS | Capabilities.MULTI_STATEMENTS);
+    }
+
+    @Override
     public void finishUpdate(UpdateResult result, boolean hasMoreResults) {
         responses.writeOk(result, hasMoreResults);
         finishStatement(hasMoreResults);
@@ -197,6 +210,14 @@ final class ConnectionOutput implements Client {
         PacketWriter preview = new PacketWriter();
         preview.writeBytes(packets.toByteArray());
         preview.setSequenceId(packets.getSequenceId());
+        CallResult call = commit.call();
+        if (call != null) {
+            call.resultSets().forEach(createWriter(preview)::writeResultSet);
+        }
+        if (call != null && call.error() != null) {
+            createWriter(preview).writeError(call.error());
+            return preview;
+        }
         switch (commit.response()) {
             case UPDATE -> createWriter(preview).writeOk(commit.updateResult(), commit.hasMoreResults());
             case RESULT_SET -> createWriter(preview).writeEndOfResult(commit.hasMoreResults());
@@ -208,6 +229,7 @@ final class ConnectionOutput implements Client {
     private ResponseWriter createWriter(PacketWriter target) {
         ResponseWriter writer = new ResponseWriter(target, session);
         writer.setCapabilities(responses.getCapabilities());
+        writer.setRowFormat(responses.getRowFormat());
         return writer;
     }
 

@@ -248,8 +248,7 @@ final class SourceApplier implements Runnable {
 
     private void stopReplication(SqlException error) {
         String message = String.valueOf(error.getMessage());
-        executeAsOwner(records ->
-                records.putControl(new Control(source, null, error.getCode().getNumber(), message)));
+        executeAsOwner(records -> records.putControl(new Control(source, null, error.getNumber(), message)));
         LOG.error("Replication from {} has stopped: {}", source, message);
     }
 

@@ -89,13 +89,14 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
         }
         if (!(statement instanceof SchemaStatement
                         || statement instanceof AccountStatement
-                        || statement instanceof SessionStatement.DropProgram)
+                        || statement instanceof SessionStatement.DropEvent)
                 || (statement instanceof SchemaStatement.CreateTable create && create.query() != null)) {
             throw createFormatError();
         }
         if (statement instanceof SchemaStatement.CreateTable
                 || statement instanceof SchemaStatement.AlterTable
-                || statement instanceof SchemaStatement.CreateView) {
+                || statement instanceof SchemaStatement.CreateView
+                || statement instanceof SchemaStatement.DefineProgram) {
             requireSupportedModes(event.settings());
         }
         return new SourceDefinition(event, sql, statement);

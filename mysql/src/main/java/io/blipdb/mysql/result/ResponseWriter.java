@@ -15,6 +15,7 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.session.program.BufferedResultSet;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.codec.CellSelection;
@@ -31,6 +32,7 @@ public final class ResponseWriter {
     private static final int STATUS_AUTOCOMMIT = 1 << 1;
     private static final int STATUS_MORE_RESULTS = 1 << 3;
     private static final int STATUS_NO_BACKSLASH_ESCAPES = 1 << 9;
+    private static final int STATUS_OUT_PARAMETERS = 1 << 12;
     private static final int MAX_WARNING_COUNT = 0xFFFF;
     private static final int MAX_MESSAGE_LENGTH = 512;
     private static final SqlType DEFAULT_PARAMETER_TYPE = SqlType.ofVarchar(16_383);
@@ -43,6 +45,7 @@ public final class ResponseWriter {
     /** The current command's result set, as long as its column definitions have not been sent. */
     private @Nullable ResultDescription unsentDescription;
 
+    private boolean isWritingOutParameters;
     private int discardOffset;
     private int discardSequenceId;
 
@@ -57,6 +60,10 @@ public final class ResponseWriter {
 
     public void setCapabilities(Capabilities negotiatedCapabilities) {
         capabilities = negotiatedCapabilities;
+    }
+
+    public RowFormat getRowFormat() {
+        return rowFormat;
     }
 
     public void setRowFormat(RowFormat format) {
@@ -79,9 +86,9 @@ public final class ResponseWriter {
         unsentDescription = null;
         writer.startPacket();
         writer.writeByte(ERROR_HEADER);
-        writer.writeInteger(error.getCode().getNumber(), 2);
+        writer.writeInteger(error.getNumber(), 2);
         if (capabilities.contains(Capabilities.PROTOCOL_41)) {
-            writer.writeBytes(("#" + error.getCode().getSqlState()).getBytes(US_ASCII));
+            writer.writeBytes(("#" + error.getSqlState()).getBytes(US_ASCII));
         }
         String message = Ascii.truncate(Strings.nullToEmpty(error.getMessage()), MAX_MESSAGE_LENGTH, "...");
         writer.writeBytes(getResultCharacterSet().encode(message));
@@ -109,6 +116,18 @@ public final class ResponseWriter {
 
     public void writeStoredRow(byte[] row, CellSelection cells) {
         requireNonNull(rowEncoder).writeStoredRow(row, cells);
+    }
+
+    /** Writes a result set of a procedure. A client that cannot tell OUT parameters from other rows does not get them. */
+    public void writeResultSet(BufferedResultSet resultSet) {
+        if (resultSet.hasOutParameters() && !capabilities.contains(Capabilities.PS_MULTI_RESULTS)) {
+            return;
+        }
+        isWritingOutParameters = resultSet.hasOutParameters();
+        startResultSet(resultSet.description());
+        resultSet.rows().forEach(this::writeRow);
+        writeEndOfResult(true);
+        isWritingOutParameters = false;
     }
 
     /** Makes the output so far permanent: {@link #discardResultSet} removes only what follows. */
@@ -217,6 +236,7 @@ public final class ResponseWriter {
     private int getStatusFlags(boolean hasMoreResults) {
         return (session.getState().getTransaction().isOpen() ? STATUS_IN_TRANSACTION : 0)
                 | (session.getVariables().isAutocommitEnabled() ? STATUS_AUTOCOMMIT : 0)
+                | (isWritingOutParameters ? STATUS_OUT_PARAMETERS | STATUS_MORE_RESULTS : 0)
                 | (hasMoreResults ? STATUS_MORE_RESULTS : 0)
                 | (session.getState().getPlanningSettings().parserOptions().noBackslashEscapes()
                         ? STATUS_NO_BACKSLASH_ESCAPES

@@ -8,6 +8,7 @@ import static io.blipdb.sql.catalog.SqlQuoting.quoteIdentifier;
 import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.server.migration.Finding.Severity;
+import io.blipdb.sql.error.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
     private static final String EXPRESSION_DEFAULT_QUERY = """
             SELECT column_name FROM information_schema.columns
             WHERE table_schema = ? AND table_name = ? AND extra LIKE '%DEFAULT_GENERATED%' ORDER BY ordinal_position""";
+    private static final ImmutableSet<String> PROGRAM_KINDS = ImmutableSet.of("PROCEDURE", "FUNCTION", "TRIGGER");
+
     private static final ImmutableSet<String> SYSTEM_USERS = ImmutableSet.of(
             "root", "mysql", "mariadb.sys", "mysql.infoschema", "mysql.session", "mysql.sys", "debian-sys-maint");
 
@@ -55,6 +58,8 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
                     reportMariaDbDifferences(subject, sql);
                     if (kind.equals("VIEW")) {
                         views.add(new Definition(subject, database, sql));
+                    } else if (PROGRAM_KINDS.contains(kind)) {
+                        loadProgram(kind, quoteName(database, object.name()), subject, sql);
                     } else if (loadStatement(subject, sql) && kind.equals("TABLE")) {
                         tables.add(new LoadedTable(database, object.name()));
                         reportExpressionDefaults(subject, tables.getLast());
@@ -64,6 +69,19 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
         }
         loadViews(views);
         return tables;
+    }
+
+    /** A program is parsed in the SQL mode of its creation. A trigger is dropped again, because a dump loads the rows before it. */
+    private void loadProgram(String kind, String name, String subject, String sql) throws SQLException {
+        String sqlMode =
+                queryRows(source, "SHOW CREATE " + kind + " " + name).getFirst().get(1);
+        executeStatement(target, "SET @previous_mode = @@sql_mode");
+        if (loadStatement(subject, "SET sql_mode = '" + sqlMode + "'")
+                && loadStatement(subject, sql)
+                && kind.equals("TRIGGER")) {
+            executeStatement(target, "DROP TRIGGER " + name);
+        }
+        executeStatement(target, "SET sql_mode = @previous_mode");
     }
 
     private void reportMariaDbDifferences(String subject, String definition) throws SQLException {
@@ -178,7 +196,9 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
             findings.accept(Finding.ofError(Severity.FAILS, subject, error));
             return false;
         }
-        queryRows(target, "SHOW WARNINGS")
+        // Accounts are loaded after the programs that name them as definers.
+        queryRows(target, "SHOW WARNINGS").stream()
+                .filter(warning -> Integer.parseInt(warning.get(1)) != ErrorCode.NO_SUCH_USER.getNumber())
                 .forEach(warning -> findings.accept(new Finding(Severity.DIFFERS, subject, warning.getLast())));
         return true;
     }

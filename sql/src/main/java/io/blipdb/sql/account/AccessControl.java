@@ -1,5 +1,6 @@
 package io.blipdb.sql.account;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -41,6 +42,13 @@ public final class AccessControl {
         throw switch (scope.getLevel()) {
             case GLOBAL -> new SqlException(ErrorCode.SPECIFIC_ACCESS_DENIED_ERROR, privilegeName);
             case DATABASE -> createDatabaseAccessError(account, scope.database());
+            case ROUTINE ->
+                new SqlException(
+                        ErrorCode.PROCACCESS_DENIED_ERROR,
+                        Ascii.toLowerCase(privilegeName),
+                        name.user(),
+                        name.host(),
+                        scope.database() + "." + scope.table());
             case TABLE ->
                 new SqlException(
                         ErrorCode.TABLEACCESS_DENIED_ERROR, privilegeName, name.user(), name.host(), scope.table());

@@ -41,7 +41,9 @@ public enum Privilege {
     public enum Level {
         GLOBAL,
         DATABASE,
-        TABLE
+        TABLE,
+        /** Beside TABLE, not within it. */
+        ROUTINE
     }
 
     private final Level narrowestLevel;
@@ -58,7 +60,9 @@ public enum Privilege {
     }
 
     public boolean isGrantableAt(Level level) {
-        return level.compareTo(narrowestLevel) <= 0;
+        return level == Level.ROUTINE
+                ? this == EXECUTE || this == ALTER_ROUTINE || this == GRANT_OPTION
+                : level.compareTo(narrowestLevel) <= 0;
     }
 
     public String getSqlName() {

@@ -4,28 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
+import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The object of a privilege: {@code *.*}, {@code database.*}, {@code database.table} or one of its columns. Null denotes {@code *}. */
+/** The object of a privilege: {@code *.*}, {@code database.*}, {@code database.table} or one of its columns. Null denotes {@code *}. With {@code routineKind}, which is PROCEDURE or FUNCTION, {@code table} is the lower-case name of a routine. */
 public record PrivilegeScope(
         @Nullable String database,
         @Nullable String table,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String column) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String column,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String routineKind) {
     public static final PrivilegeScope GLOBAL = new PrivilegeScope(null, null);
 
     public PrivilegeScope(@Nullable String database, @Nullable String table) {
-        this(database, table, null);
+        this(database, table, null, null);
+    }
+
+    public static PrivilegeScope ofRoutine(String kind, String database, String name) {
+        return new PrivilegeScope(database, name.toLowerCase(Locale.ROOT), null, kind);
     }
 
     public PrivilegeScope withColumn(@Nullable String newColumn) {
-        return new PrivilegeScope(database, table, newColumn);
+        return new PrivilegeScope(database, table, newColumn, routineKind);
     }
 
     public Privilege.Level getLevel() {
         if (database == null) {
             return Privilege.Level.GLOBAL;
         }
-        return table == null ? Privilege.Level.DATABASE : Privilege.Level.TABLE;
+        return table == null
+                ? Privilege.Level.DATABASE
+                : routineKind == null ? Privilege.Level.TABLE : Privilege.Level.ROUTINE;
     }
 
     /** Returns whether a grant on this scope applies to all of {@code object}. */
@@ -33,7 +42,8 @@ public record PrivilegeScope(
         return database == null
                 || (object.database != null
                         && matchesDatabase(object.database)
-                        && (table == null || table.equals(object.table))
+                        && (table == null
+                                || (table.equals(object.table) && Objects.equals(routineKind, object.routineKind)))
                         && (column == null || column.equalsIgnoreCase(object.column)));
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import com.google.common.base.Ascii;
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -33,6 +34,10 @@ public final class BuiltInFunctions {
     static final FunctionRegistry REGISTRY = createRegistry();
 
     private BuiltInFunctions() {}
+
+    public static boolean containsName(String name) {
+        return REGISTRY.getNames().contains(Ascii.toLowerCase(name));
+    }
 
     private static FunctionRegistry createRegistry() {
         FunctionRegistry registry = new FunctionRegistry();

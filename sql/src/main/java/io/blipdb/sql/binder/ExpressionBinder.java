@@ -22,6 +22,7 @@ import io.blipdb.sql.expression.operator.ListedStrings;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.expression.operator.RowInLists;
 import io.blipdb.sql.function.Call;
+import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.aggregate.Aggregate;
 import io.blipdb.sql.function.aggregate.AggregateFunctions;
 import io.blipdb.sql.function.aggregate.SortKey;
@@ -33,6 +34,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.IntervalUnit;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.LogicalOperator;
+import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UnaryOperator;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
@@ -104,6 +106,7 @@ public final class ExpressionBinder {
             case ExpressionNode.IntroducedLiteral literal -> Literals.toIntroducedConstant(literal, collation);
             case ExpressionNode.Parameter(int index, boolean isPlaceholder) ->
                 new ParameterValue(index, context.getParameterType(index), isPlaceholder);
+            case ExpressionNode.LocalVariable(int slot) -> Variables.bindLocalVariable(slot, context);
             case ExpressionNode.UserVariable(String name) -> Variables.bindUserVariable(name, context);
             case ExpressionNode.UserVariableAssignment assignment ->
                 Variables.bindAssignment(assignment.name(), bind(assignment.value()), context);
@@ -145,6 +148,10 @@ public final class ExpressionBinder {
             case ExpressionNode.TimestampDifference difference ->
                 IntervalArithmetic.createDifference(
                         difference.unit(), bind(difference.start()), bind(difference.end()));
+            case ExpressionNode.QualifiedCall call -> bindStoredFunction(call.name(), call.arguments());
+            case ExpressionNode.FunctionCall call
+            when !BuiltInFunctions.containsName(call.name()) ->
+                bindStoredFunction(new TableName(null, Ascii.toLowerCase(call.name())), call.arguments());
             case ExpressionNode.FunctionCall call ->
                 BuiltInFunctions.REGISTRY.bindCall(createCall(
                         call.name(),
@@ -152,6 +159,24 @@ public final class ExpressionBinder {
                                 call, castJsonText(call.name(), call.arguments(), bindAll(call.arguments())))));
             default -> throw createMisplacedError(node);
         };
+    }
+
+    private Expression bindStoredFunction(TableName name, List<ExpressionNode> argumentNodes) {
+        List<Expression> arguments = bindAll(argumentNodes);
+        String database = name.database() != null
+                ? name.database()
+                : scope.findViewDatabase() != null ? scope.findViewDatabase() : context.getDefaultDatabase();
+        Expression call = database == null
+                ? null
+                : context.bindStoredFunction(new TableName(database, name.name()), arguments, scope.findDefiner());
+        if (call != null) {
+            return call;
+        }
+        if (name.database() == null && FunctionRegistry.isUnimplemented(name.name())) {
+            throw SqlException.unsupported("function " + Ascii.toUpperCase(name.name()));
+        }
+        throw new SqlException(
+                ErrorCode.SP_DOES_NOT_EXIST, "FUNCTION", database == null ? name.name() : database + "." + name.name());
     }
 
     private List<Expression> bindAll(List<ExpressionNode> nodes) {

@@ -23,6 +23,11 @@ public interface Scope {
         return null;
     }
 
+    /** Returns the database of the enclosing view's unqualified names, or null outside a view. */
+    default @Nullable String findViewDatabase() {
+        return null;
+    }
+
     /** Classifies {@code node} if it is a name or a bound subquery, without binding it again. */
     default JsonText classifyJsonText(ExpressionNode node) {
         return JsonText.PLAIN;

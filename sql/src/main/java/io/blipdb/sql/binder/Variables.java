@@ -34,6 +34,15 @@ final class Variables {
                         : type);
     }
 
+    /** The variables of a stored program are the parameters of its statements. Unlike a literal, one has the coercibility of a column. */
+    static Expression bindLocalVariable(int slot, BindingContext bindingContext) {
+        SqlType type = bindingContext.getParameterType(slot);
+        return Derivation.of(type)
+                .withVariability(Variability.STATEMENT)
+                .withCoercibility(Coercibility.IMPLICIT.adjustTo(type))
+                .build(List.of(), (_, context) -> context.getParameter(slot));
+    }
+
     static Expression bindSystemVariable(ExpressionNode.SystemVariable variable, BindingContext bindingContext) {
         SqlType type = bindingContext.getSystemVariableType(variable.scope(), variable.name());
         return Derivation.of(type)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,33 @@ public final class Catalog {
 
     public @Nullable View findView(QualifiedName name) {
         return findTemporaryTable(name) == null ? objects.views.get(name) : null;
+    }
+
+    public List<Routine> getRoutines() {
+        return objects.listObjects(CatalogKeys.ROUTINE_KIND, Routine.class);
+    }
+
+    public @Nullable Routine findRoutine(ProgramKind kind, QualifiedName name) {
+        CatalogObjects.StoredObject record = objects.recordsByKey.get(CatalogKeys.encodeRoutineKey(kind, name));
+        return record == null ? null : (Routine) record.object();
+    }
+
+    /** Returns the routine, or throws error 1305. */
+    public Routine getRoutine(ProgramKind kind, QualifiedName name) {
+        Routine routine = findRoutine(kind, name);
+        if (routine == null) {
+            throw new SqlException(ErrorCode.SP_DOES_NOT_EXIST, kind, name);
+        }
+        return routine;
+    }
+
+    /** Returns the table that has the trigger {@code name}, or null. */
+    public @Nullable Table findTriggerTable(QualifiedName name) {
+        return getTables().stream()
+                .filter(table ->
+                        table.getDatabaseName().equals(name.database()) && table.findTrigger(name.name()) != null)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the foreign keys whose child is {@code table}. */

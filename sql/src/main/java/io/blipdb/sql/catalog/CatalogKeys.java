@@ -6,6 +6,8 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.parser.tree.ProgramKind;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of the system keyspaces. A catalog key is keyspace 0, one byte for the kind of record, and its name. */
@@ -33,6 +35,7 @@ public final class CatalogKeys {
     static final byte GLOBAL_VARIABLE_KIND = 'g';
     static final byte TABLE_LOCK_KIND = 'l';
     static final byte NEXT_ID_KIND = 'i';
+    static final byte ROUTINE_KIND = 'r';
     static final byte TABLE_KIND = 't';
     static final byte VIEW_KIND = 'v';
 
@@ -91,7 +94,12 @@ public final class CatalogKeys {
     /** Returns whether the catalog record at {@code key} decides what an account may access. */
     public static boolean affectsPrivileges(byte[] key) {
         byte kind = key[Keys.KEYSPACE_ID_BYTES];
-        return kind == ACCOUNT_KIND || kind == VIEW_KIND;
+        return kind == ACCOUNT_KIND || kind == VIEW_KIND || kind == ROUTINE_KIND;
+    }
+
+    public static byte[] encodeRoutineKey(ProgramKind kind, QualifiedName name) {
+        return encodeCatalogKey(
+                ROUTINE_KIND, name.database(), kind.name(), name.name().toLowerCase(Locale.ROOT));
     }
 
     public static byte[] encodeViewKey(QualifiedName name) {
@@ -129,6 +137,7 @@ public final class CatalogKeys {
             case ACCOUNT_KIND -> "account";
             case DATABASE_KIND -> "database";
             case GLOBAL_VARIABLE_KIND -> "global variable";
+            case ROUTINE_KIND -> "routine";
             case TABLE_KIND -> "table";
             case VIEW_KIND -> "view";
             default -> null;

@@ -88,6 +88,7 @@ final class CatalogLoader {
             case CatalogKeys.GLOBAL_VARIABLE_KIND -> new GlobalVariable(decodeName(key), new String(value, UTF_8));
             case CatalogKeys.TABLE_LOCK_KIND -> TableLock.decode(decodeName(key), value);
             case CatalogKeys.NEXT_ID_KIND -> Ints.fromByteArray(value);
+            case CatalogKeys.ROUTINE_KIND -> CatalogCodec.decodeRecord(value, Routine.class);
             case CatalogKeys.TABLE_KIND -> new Table(CatalogCodec.decodeRecord(value, TableDefinition.class));
             case CatalogKeys.VIEW_KIND -> CatalogCodec.decodeRecord(value, View.class);
             default -> throw new IllegalStateException("Unknown kind of catalog record: " + kind);

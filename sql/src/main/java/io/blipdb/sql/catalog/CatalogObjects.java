@@ -128,7 +128,7 @@ final class CatalogObjects {
         }
     }
 
-    private <T> List<T> listObjects(byte kind, Class<T> type) {
+    <T> List<T> listObjects(byte kind, Class<T> type) {
         return recordsByKey
                 .subMap(CatalogKeys.encodeCatalogKey(kind), CatalogKeys.encodeCatalogKey((byte) (kind + 1)))
                 .values()

@@ -128,4 +128,11 @@ public final class Table {
     public byte[] getAutoIncrementKey() {
         return autoIncrementKey;
     }
+
+    public @Nullable Trigger findTrigger(String name) {
+        return getDefinition().triggers().stream()
+                .filter(trigger -> trigger.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElse(null);
+    }
 }

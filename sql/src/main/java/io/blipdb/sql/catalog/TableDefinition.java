@@ -2,6 +2,7 @@ package io.blipdb.sql.catalog;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param collationVersion absent in the records of release 0.1.0
  * @param rulesVersion derived for the records of releases up to 0.3.0
  * @param declaredStorage absent in the records of releases up to 0.2.0, which tell only of RANGE and LIST partitions
+ * @param triggers in the order in which those of one event fire; absent if there are none
  */
 public record TableDefinition(
         QualifiedName name,
@@ -32,9 +34,10 @@ public record TableDefinition(
         CollationVersion collationVersion,
         @Nullable MigrationFailure migrationFailure,
         RulesVersion rulesVersion,
-        DeclaredStorage declaredStorage) {
-
+        DeclaredStorage declaredStorage,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Trigger> triggers) {
     public TableDefinition {
+        triggers = List.copyOf(requireNonNullElse(triggers, List.of()));
         collationVersion = requireNonNullElse(collationVersion, CollationVersion.VERSION_1);
         rulesVersion = requireNonNullElse(rulesVersion, deriveRulesVersion(collationVersion, columns));
         columns = List.copyOf(columns);
@@ -64,6 +67,14 @@ public record TableDefinition(
     }
 
     public TableDefinition withColumns(List<Column> newColumns) {
+        return withContents(newColumns, triggers);
+    }
+
+    public TableDefinition withTriggers(List<Trigger> newTriggers) {
+        return withContents(columns, newTriggers);
+    }
+
+    private TableDefinition withContents(List<Column> newColumns, List<Trigger> newTriggers) {
         return new TableDefinition(
                 name,
                 newColumns,
@@ -79,7 +90,8 @@ public record TableDefinition(
                 collationVersion,
                 migrationFailure,
                 rulesVersion,
-                declaredStorage);
+                declaredStorage,
+                newTriggers);
     }
 
     private TableDefinition withState(
@@ -103,7 +115,8 @@ public record TableDefinition(
                 version,
                 failure,
                 newRulesVersion,
-                declaredStorage);
+                declaredStorage,
+                triggers);
     }
 
     private static RulesVersion deriveRulesVersion(CollationVersion collationVersion, List<Column> columns) {

@@ -195,6 +195,7 @@ final class AlterTableStatement {
         }
         if (!newName.equals(table.getQualifiedName())) {
             editor.checkAvailableName(newName);
+            TableEdits.checkTriggersStay(table, newName);
         }
         List<ForeignKey> addedKeys = getAddedForeignKeys(statement, target);
         context.checkNewForeignKeys(editor, table.getQualifiedName(), addedKeys);

@@ -90,6 +90,7 @@ public final class CatalogService implements AutoCloseable {
             case SchemaStatement.CreateView create ->
                 createPlan(planning, CreateViewStatement.planStatement(create, planning), Consumer::accept);
             case SchemaStatement.DropView drop -> createPlan(planning, drop, TableStatements::dropViews);
+            case SchemaStatement.DefineProgram define -> createPlan(planning, define, ProgramStatements::defineProgram);
             case SchemaStatement.MaintainTable maintain -> new MaintainTableStatement(maintain, planning);
         };
     }

@@ -2,10 +2,8 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
@@ -100,7 +98,7 @@ final class CreateViewStatement {
                 altered != null && statement.algorithm().equals("UNDEFINED")
                         ? altered.algorithm()
                         : statement.algorithm(),
-                authorizeDefiner(definer, editor, context),
+                context.authorizeDefiner(definer, editor),
                 (altered == null || statement.hasSecurityClause())
                         ? statement.invokerSecurity()
                         : altered.invokerSecurity(),
@@ -116,17 +114,5 @@ final class CreateViewStatement {
         names.forEach(name -> Identifiers.checkName(name, ErrorCode.WRONG_COLUMN_NAME));
         Identifiers.checkDistinct(names, ErrorCode.DUP_FIELDNAME);
         return names;
-    }
-
-    /** A view reads with the privileges of its definer, so only an administrator may name another account. */
-    private static AccountName authorizeDefiner(AccountName definer, CatalogEditor editor, DefinitionContext context) {
-        if (!definer.equals(context.getAccount().name())) {
-            AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.SUPER));
-        }
-        // Dumps name root@localhost, which a cluster does not have. A client of that name would log in as root@%.
-        AccountName anyHostDefiner = new AccountName(definer.user(), "%");
-        boolean isAliasOfCreator =
-                anyHostDefiner.equals(context.getAccount().name()) && editor.findAccount(definer) == null;
-        return isAliasOfCreator ? anyHostDefiner : definer;
     }
 }

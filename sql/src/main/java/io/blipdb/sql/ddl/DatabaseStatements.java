@@ -83,6 +83,9 @@ final class DatabaseStatements {
                     .toList();
             new TableEdits(editor).dropTables(tables, context.hasForeignKeyChecks());
             views.forEach(editor::removeView);
+            catalog.getRoutines().stream()
+                    .filter(routine -> isContained.test(routine.name()))
+                    .forEach(editor::removeRoutine);
             editor.removeDatabase(name);
             logNamedDatabase(editor, name);
             context.setAffectedRowCount((long) tables.size() + views.size());

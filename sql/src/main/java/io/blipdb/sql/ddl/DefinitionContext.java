@@ -13,6 +13,7 @@ import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.ProgramOrigin;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
@@ -32,6 +33,7 @@ import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
 import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.Temporals;
 import java.time.Duration;
@@ -153,6 +155,33 @@ record DefinitionContext(
         return qualifiedName;
     }
 
+    /** A view or stored program has the privileges of its definer, so only an administrator may name another account. */
+    AccountName authorizeDefiner(AccountName definer, CatalogEditor editor) {
+        if (!definer.equals(getAccount().name())) {
+            AccessControl.checkPrivilege(getAccount(), RequiredPrivilege.ofGlobal(Privilege.SUPER));
+        }
+        // Dumps name root@localhost, which a cluster does not have. A client of that name would log in as root@%.
+        AccountName anyHostDefiner = new AccountName(definer.user(), "%");
+        boolean isAliasOfCreator = anyHostDefiner.equals(getAccount().name()) && editor.findAccount(definer) == null;
+        return isAliasOfCreator ? anyHostDefiner : definer;
+    }
+
+    /** Returns the settings with which a program of {@code definer}, created now in {@code database}, runs. */
+    ProgramOrigin createProgramOrigin(@Nullable UserName definer, String database, CatalogEditor editor) {
+        return new ProgramOrigin(
+                authorizeDefiner(resolveAccount(definer), editor),
+                session.getParserOptions().replaceModes(getVariableText("sql_mode")),
+                CharacterSet.forName(getVariableText("character_set_client")),
+                Collation.forName(getVariableText("collation_connection")),
+                editor.getOriginalCatalog().getDatabase(database).collation(),
+                session.getStatementTime().getEpochSecond());
+    }
+
+    /** Logs the definition of a program with its definer, which a replica could not derive from the client's text. */
+    void logProgram(CatalogEditor editor, ProgramOrigin origin, Supplier<String> text) {
+        logText(editor, text, origin.sqlMode());
+    }
+
     /** Checks that the session may add {@code foreignKeys} to the table {@code childName}. */
     void checkNewForeignKeys(CatalogEditor editor, QualifiedName childName, List<ForeignKey> foreignKeys) {
         foreignKeys.forEach(key -> checkTablePrivilege(key.parentName(), Privilege.REFERENCES));
@@ -266,7 +295,7 @@ record DefinitionContext(
         }
     }
 
-    private String getVariableText(String name) {
+    String getVariableText(String name) {
         return String.valueOf(session.getSession()
                 .getSystemVariable(VariableScope.SESSION, name)
                 .value());

@@ -17,6 +17,7 @@ import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.UserName;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -43,7 +44,15 @@ final class GrantStatements {
         }
         checkGrantable(context, privileges, statement.selectColumns(), scope);
         context.executeEdit(editor -> {
-            if (scope.database() != null
+            ProgramKind routineKind = statement.level().routineKind();
+            if (routineKind != null) {
+                var name = new QualifiedName(
+                        requireNonNull(scope.database()),
+                        requireNonNull(statement.level().table()));
+                if (editor.getOriginalCatalog().findRoutine(routineKind, name) == null) {
+                    throw new SqlException(ErrorCode.SP_DOES_NOT_EXIST, routineKind, name.name());
+                }
+            } else if (scope.database() != null
                     && scope.table() != null
                     && !privileges.contains(Privilege.CREATE)
                     && !editor.containsName(new QualifiedName(scope.database(), scope.table()))) {
@@ -96,7 +105,12 @@ final class GrantStatements {
                     throw scope.table() == null
                             ? new SqlException(ErrorCode.NONEXISTING_GRANT, user.user(), user.host())
                             : new SqlException(
-                                    ErrorCode.NONEXISTING_TABLE_GRANT, user.user(), user.host(), scope.table());
+                                    scope.routineKind() == null
+                                            ? ErrorCode.NONEXISTING_TABLE_GRANT
+                                            : ErrorCode.NONEXISTING_PROC_GRANT,
+                                    user.user(),
+                                    user.host(),
+                                    scope.table());
                 }
                 editor.putAccount(
                         revokesAll && scope.database() == null && !isFromMariaDb
@@ -108,7 +122,7 @@ final class GrantStatements {
 
     private static void checkGrantable(
             DefinitionContext context, Set<Privilege> privileges, List<String> selectColumns, PrivilegeScope scope) {
-        if (!selectColumns.isEmpty() && scope.table() == null) {
+        if (!selectColumns.isEmpty() && scope.getLevel() != Privilege.Level.TABLE) {
             throw new SqlException(ErrorCode.ILLEGAL_GRANT_FOR_TABLE);
         }
         AccessControl.checkGrantable(context.getAccount(), privileges, scope);
@@ -182,6 +196,12 @@ final class GrantStatements {
     }
 
     private static PrivilegeScope resolveScope(AccountStatement.PrivilegeLevel level, DefinitionContext context) {
+        if (level.routineKind() != null) {
+            return PrivilegeScope.ofRoutine(
+                    level.routineKind().name(),
+                    context.names().resolveDatabase(level.database()),
+                    requireNonNull(level.table()));
+        }
         return level.global()
                 ? PrivilegeScope.GLOBAL
                 : new PrivilegeScope(context.names().resolveDatabase(level.database()), level.table());
@@ -207,7 +227,7 @@ final class GrantStatements {
                 .findFirst()
                 .orElseThrow(() -> SqlException.unsupported("the privilege " + name));
         if (!privilege.isGrantableAt(level)) {
-            throw level == Privilege.Level.TABLE
+            throw level != Privilege.Level.DATABASE
                     ? new SqlException(ErrorCode.ILLEGAL_GRANT_FOR_TABLE)
                     : new SqlException(ErrorCode.WRONG_USAGE, "DB GRANT", "GLOBAL PRIVILEGES");
         }

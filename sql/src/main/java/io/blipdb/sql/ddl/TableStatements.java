@@ -10,6 +10,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
@@ -163,7 +164,9 @@ final class TableStatements {
                     throw new SqlException(ErrorCode.TRUNCATE_ILLEGAL_FK, key.formatForError());
                 }
             }
-            editor.putTable(editor.buildTable(TableDraft.of(table), null));
+            TableDefinition emptied =
+                    editor.buildTable(TableDraft.of(table), null).getDefinition();
+            editor.putTable(new Table(emptied.withTriggers(table.getDefinition().triggers())));
         });
     }
 

@@ -11,6 +11,7 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -207,13 +208,27 @@ final class UserStatements {
         AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.CREATE_USER));
     }
 
-    /** Only an account with SUPER may remove the definer of a view, or give its name to another account. */
+    /** Only an account with SUPER may remove the definer of a view or stored program, or give its name to another account. */
     private static void checkNotDefiner(
             String operation, AccountName name, CatalogEditor editor, DefinitionContext context) {
-        if (!context.getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)
-                && editor.getOriginalCatalog().getViews().stream()
-                        .anyMatch(view -> view.definer().equals(name))) {
-            throw new SqlException(ErrorCode.CANNOT_USER_REFERENCED_AS_DEFINER, operation, name);
+        if (context.getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
+            return;
+        }
+        Catalog catalog = editor.getOriginalCatalog();
+        String objectKind = catalog.getViews().stream()
+                        .anyMatch(view -> view.definer().equals(name))
+                ? "view"
+                : catalog.getRoutines().stream()
+                                .anyMatch(routine -> routine.origin().definer().equals(name))
+                        ? "stored routine"
+                        : catalog.getTables().stream()
+                                        .flatMap(table -> table.getDefinition().triggers().stream())
+                                        .anyMatch(trigger ->
+                                                trigger.origin().definer().equals(name))
+                                ? "trigger"
+                                : null;
+        if (objectKind != null) {
+            throw new SqlException(ErrorCode.CANNOT_USER_REFERENCED_AS_DEFINER, operation, name, objectKind);
         }
     }
 

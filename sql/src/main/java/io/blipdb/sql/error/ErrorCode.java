@@ -1,6 +1,7 @@
 package io.blipdb.sql.error;
 
 import com.google.common.base.Strings;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,10 +168,20 @@ public enum ErrorCode {
     INVALID_CHARACTER_STRING(1300, "HY000", "Invalid %s character string: '%s'"),
     WARN_ALLOWED_PACKET_OVERFLOWED(1301, "HY000", "Result of %s() was larger than max_allowed_packet (%s) - truncated"),
     CONFLICTING_DECLARATIONS(1302, "HY000", "Conflicting declarations: 'CHARACTER SET %s' and 'CHARACTER SET %s'"),
+    SP_NO_RECURSIVE_CREATE(1303, "2F003", "Can't create a %s from within another stored routine"),
+    SP_ALREADY_EXISTS(1304, "42000", "%s %s already exists"),
     SP_DOES_NOT_EXIST(1305, "42000", "%s %s does not exist"),
+    SP_BADSELECT(1312, "0A000", "PROCEDURE %s can't return a result set in the given context"),
+    SP_BADSTATEMENT(1314, "0A000", "%s is not allowed in stored procedures"),
     QUERY_INTERRUPTED(1317, "70100", "Query execution was interrupted"),
+    SP_WRONG_NO_OF_ARGS(1318, "42000", "Incorrect number of arguments for %s %s; expected %s, got %s"),
+    SP_NORETURN(1320, "42000", "No RETURN found in FUNCTION %s"),
+    SP_NORETURNEND(1321, "2F005", "FUNCTION %s ended without RETURN"),
+    SP_BAD_CURSOR_SELECT(1323, "42000", "Cursor SELECT must not have INTO"),
     SP_UNDECLARED_VAR(1327, "42000", "Undeclared variable: %s"),
+
     SP_FETCH_NO_DATA(1329, "02000", "No data - zero rows fetched, selected, or processed"),
+    STMT_NOT_ALLOWED_IN_SF_OR_TRG(1336, "0A000", "%s is not allowed in stored function or trigger"),
     VIEW_NO_EXPLAIN(1345, "HY000", "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table"),
     WRONG_OBJECT(1347, "HY000", "'%s.%s' is not %s"),
     NONUPDATEABLE_COLUMN(1348, "HY000", "Column '%s' is not updatable"),
@@ -184,31 +195,62 @@ public enum ErrorCode {
             1356,
             "HY000",
             "View '%s.%s' references invalid table(s) or column(s) or function(s) or definer/invoker of view lack rights to use them"),
+    SP_NO_DROP_SP(1357, "HY000", "Can't drop or alter a %s from within another stored routine"),
+    TRG_ALREADY_EXISTS(1359, "HY000", "Trigger already exists"),
     TRG_DOES_NOT_EXIST(1360, "HY000", "Trigger does not exist"),
+    TRG_ON_VIEW_OR_TEMP_TABLE(1361, "HY000", "Trigger's '%s' is view or temporary table"),
+    TRG_CANT_CHANGE_ROW(1362, "HY000", "Updating of %s row is not allowed in %strigger"),
+    TRG_NO_SUCH_ROW_IN_TRG(1363, "HY000", "There is no %s row in %s trigger"),
     NO_DEFAULT_FOR_FIELD(1364, "HY000", "Field '%s' doesn't have a default value"),
     DIVISION_BY_ZERO(1365, "22012", "Division by 0"),
     TRUNCATED_WRONG_VALUE_FOR_FIELD(1366, "HY000", "Incorrect %s value: '%s' for column '%s' at row %s"),
     ILLEGAL_VALUE_FOR_TYPE(1367, "22007", "Illegal %s '%s' value found during parsing"),
     VIEW_CHECK_FAILED(1369, "HY000", "CHECK OPTION failed '%s'"),
+    PROCACCESS_DENIED_ERROR(1370, "42000", "%s command denied to user '%s'@'%s' for routine '%s'"),
     PS_MANY_PARAM(1390, "HY000", "Prepared statement contains too many placeholders"),
     KEY_PART_0(1391, "HY000", "Key part '%s' length cannot be 0"),
     NO_BINARY_LOGGING(1381, "HY000", "You are not using binary logging"),
     CANNOT_USER(1396, "HY000", "Operation %s failed for %s"),
+    NONEXISTING_PROC_GRANT(1403, "42000", "There is no such grant defined for user '%s' on host '%s' on routine '%s'"),
     DATA_TOO_LONG(1406, "22001", "Data too long for column '%s' at row %s"),
     CANT_CREATE_USER_WITH_GRANT(1410, "42000", "You are not allowed to create a user with GRANT"),
     WRONG_VALUE_FOR_TYPE(1411, "HY000", "Incorrect %s value: '%s' for function %s"),
     TABLE_DEF_CHANGED(1412, "HY000", "Table definition has changed, please retry transaction"),
+    SP_NOT_VAR_ARG(
+            1414,
+            "42000",
+            "OUT or INOUT argument %s for routine %s is not a variable or NEW pseudo-variable in BEFORE trigger"),
+    SP_NO_RETSET(1415, "0A000", "Not allowed to return a result set from a %s"),
+    BINLOG_UNSAFE_ROUTINE(
+            1418,
+            "HY000",
+            "This function has none of DETERMINISTIC, NO SQL, or READS SQL DATA in its declaration and binary logging is enabled (see log_bin_trust_function_creators)"),
     CANT_CREATE_GEOMETRY_OBJECT(1416, "22003", "Cannot get geometry object from data you send to the GEOMETRY field"),
     STMT_HAS_NO_OPEN_CURSOR(1421, "HY000", "The statement (%s) has no open cursor."),
+    COMMIT_NOT_ALLOWED_IN_SF_OR_TRG(
+            1422, "HY000", "Explicit or implicit commit is not allowed in stored function or trigger."),
+    SP_NO_RECURSION(1424, "HY000", "Recursive stored functions and triggers are not allowed."),
     TOO_BIG_SCALE(1425, "42000", "Too big scale %s specified for column '%s'. Maximum is %s."),
     TOO_BIG_PRECISION(1426, "42000", "Too-big precision %s specified for '%s'. Maximum is %s."),
     M_BIGGER_THAN_D(1427, "42000", "For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '%s')."),
+    TRG_IN_WRONG_SCHEMA(1435, "HY000", "Trigger in wrong schema"),
     STACK_OVERRUN_NEED_MORE(1436, "HY000", "Statement nesting exceeds the limit of %s levels"),
     TOO_BIG_DISPLAYWIDTH(1439, "42000", "Display width out of range for column '%s' (max = %s)"),
     DATETIME_FUNCTION_OVERFLOW(1441, "22008", "Datetime function: %s field overflow"),
+    CANT_UPDATE_USED_TABLE_IN_SF_OR_TRG(
+            1442,
+            "HY000",
+            "Can't update table '%s' in stored function/trigger because it is already used by statement which invoked this stored function/trigger."),
+    SP_CANT_SET_AUTOCOMMIT(1445, "HY000", "Not allowed to set autocommit from a stored function or trigger"),
+    NO_SUCH_USER(1449, "HY000", "The user specified as a definer ('%s'@'%s') does not exist"),
     FORBID_SCHEMA_CHANGE(1450, "HY000", "Changing schema from '%s' to '%s' is not allowed."),
     ROW_IS_REFERENCED_2(1451, "23000", "Cannot delete or update a parent row: a foreign key constraint fails (%s)"),
     NO_REFERENCED_ROW_2(1452, "23000", "Cannot add or update a child row: a foreign key constraint fails (%s)"),
+    SP_RECURSION_LIMIT(
+            1456,
+            "HY000",
+            "Recursive limit %s (as set by the max_sp_recursion_depth variable) was exceeded for routine %s"),
+    SP_WRONG_NAME(1458, "42000", "Incorrect routine name '%s'"),
     MAX_PREPARED_STMT_COUNT_REACHED(
             1461, "42000", "Can't create more than max_prepared_stmt_count statements (current value: %s)"),
     VIEW_RECURSIVE(1462, "HY000", "`%s`.`%s` contains view recursion"),
@@ -220,6 +262,9 @@ public enum ErrorCode {
     PLUGIN_IS_NOT_LOADED(1524, "HY000", "Plugin '%s' is not loaded"),
     WRONG_VALUE(1525, "HY000", "Incorrect %s value: '%s'"),
     NO_PARTITION_FOR_GIVEN_VALUE(1526, "HY000", "Table has no partition for the value of %s"),
+    NATIVE_FCT_NAME_COLLISION(1585, "HY000", "This function '%s' has the same name as a native function"),
+    SIGNAL_EXCEPTION(1644, "HY000", "Unhandled user-defined exception condition"),
+
     ALTER_OPERATION_NOT_SUPPORTED_REASON(
             1846, "0A000", "ALGORITHM=%s is not supported. Reason: %s. Try ALGORITHM=COPY."),
     EVENT_DOES_NOT_EXIST(1539, "HY000", "Unknown event '%s'"),
@@ -258,6 +303,8 @@ public enum ErrorCode {
     AES_INVALID_IV(
             1882, "HY000", "The initialization vector supplied to %s is too short. Must be at least %s bytes long"),
     FK_DEPTH_EXCEEDED(3008, "HY000", "Foreign key cascade delete/update exceeds max depth of %s."),
+    REFERENCED_TRG_DOES_NOT_EXIST(
+            3011, "HY000", "Referenced trigger '%s' for the given action time and event type does not exist."),
     INVALID_ARGUMENT_FOR_LOGARITHM(3020, "HY000", "Invalid argument for logarithm"),
     QUERY_TIMEOUT(3024, "HY000", "Query execution was interrupted, maximum statement execution time exceeded"),
     AGGREGATE_ORDER_NON_AGG_QUERY(
@@ -450,12 +497,17 @@ public enum ErrorCode {
             "HY000",
             "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop"),
     CANNOT_USER_REFERENCED_AS_DEFINER(
-            4006, "HY000", "Operation %s failed for %s as it is referenced as a definer account in a view."),
+            4006, "HY000", "Operation %s failed for %s as it is referenced as a definer account in a %s."),
     TABLE_MUST_HAVE_A_VISIBLE_COLUMN(4028, "HY000", "A table must have at least one visible column."),
     SEQUENCE_RUN_OUT(4084, "HY000", "Sequence '%s' has run out"),
     SEQUENCE_INVALID_DATA(4085, "HY000", "Sequence '%s' has out of range value for options"),
     NOT_SEQUENCE(4089, "42S02", "'%s' is not a SEQUENCE"),
     UNKNOWN_SEQUENCES(4091, "42S02", "Unknown SEQUENCE: '%s'"),
+    WARN_TRG_ALREADY_EXISTS(4099, "HY000", "Trigger '%s' already exists on the table '%s'.'%s'."),
+    IF_NOT_EXISTS_UNSUPPORTED_TRG_EXISTS_ON_DIFFERENT_TABLE(
+            4100,
+            "HY000",
+            "Trigger '%s'.'%s' already exists on a different table. The 'IF NOT EXISTS' clause is only supported for triggers associated with the same table."),
     FK_NO_UNIQUE_INDEX_PARENT(
             6125,
             "HY000",
@@ -477,6 +529,15 @@ public enum ErrorCode {
 
     public String getSqlState() {
         return sqlState;
+    }
+
+    /** Returns the SQL state of the error with {@code number}, or the general one if there is no such error. */
+    public static String getSqlState(int number) {
+        return Arrays.stream(values())
+                .filter(code -> code.number == number)
+                .map(code -> code.sqlState)
+                .findFirst()
+                .orElse("HY000");
     }
 
     /** Replaces each {@code %s} with the next argument. Never throws, so a miscounted call cannot mask the error. */

@@ -38,6 +38,15 @@ public class SqlException extends RuntimeException {
         return code;
     }
 
+    /** Returns the number that the client receives, which a stored program can choose. */
+    public int getNumber() {
+        return code.getNumber();
+    }
+
+    public String getSqlState() {
+        return code.getSqlState();
+    }
+
     /** Returns whether the error depends on timing or load, and not on the data that its statement read. */
     public boolean isTransient() {
         return switch (code) {

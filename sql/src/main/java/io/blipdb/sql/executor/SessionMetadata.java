@@ -1,9 +1,13 @@
 package io.blipdb.sql.executor;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CaseFormat;
+import io.blipdb.program.Condition;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.error.ErrorCode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +15,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a session and its node that SHOW, system tables and DDL read. Only the await methods wait for the group. */
 public interface SessionMetadata {
-    /** A note, warning or error; {@code level} is Note, Warning or Error. */
-    record Diagnostic(String level, int code, String message) {}
+    /** A note, warning or error; {@code level} is Note, Warning or Error. Only one from a stored program has a {@code condition}. */
+    record Diagnostic(
+            String level,
+            int code,
+            String message,
+            @Nullable Condition condition) {
+        public Diagnostic(String level, int code, String message) {
+            this(level, code, message, null);
+        }
+
+        public static Diagnostic ofCondition(Condition condition, String message) {
+            return new Diagnostic(
+                    CaseFormat.UPPER_UNDERSCORE.to(
+                            CaseFormat.UPPER_CAMEL, condition.level().name()),
+                    condition.number(),
+                    message,
+                    condition);
+        }
+
+        public Condition toCondition() {
+            return condition != null
+                    ? condition
+                    : new Condition(
+                            Condition.Level.valueOf(Ascii.toUpperCase(level)),
+                            code,
+                            ErrorCode.getSqlState(code),
+                            message,
+                            null);
+        }
+    }
 
     /** A client connection; {@code host} is the client's address and port, and {@code command} is Query or Sleep. */
     record Connection(

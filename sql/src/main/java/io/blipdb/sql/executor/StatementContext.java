@@ -94,6 +94,11 @@ public interface StatementContext extends EvaluationContext {
     @Nullable
     Object callStrictly(Supplier<@Nullable Object> action);
 
+    /** Returns whether this execution has run a stored function or trigger, which may have changed any row. */
+    default boolean hasRunPrograms() {
+        return false;
+    }
+
     /** Returns the number of notes and warnings of this execution. */
     long getWarningCount();
 

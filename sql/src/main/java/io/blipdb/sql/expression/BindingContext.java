@@ -1,8 +1,12 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The session state on which the types of expressions depend. */
 public interface BindingContext {
@@ -23,6 +27,17 @@ public interface BindingContext {
 
     /** Records that the statement assigns a value of {@code type} to the user variable {@code name}. */
     default void recordAssignment(String name, SqlType type) {}
+
+    /** Returns the call of a stored function, or null if there is none with that name. The caller is {@code definer} unless that is null. */
+    default @Nullable Expression bindStoredFunction(
+            TableName name, List<Expression> arguments, @Nullable AccountName definer) {
+        return null;
+    }
+
+    /** Returns the database of the routines whose names have none. */
+    default @Nullable String getDefaultDatabase() {
+        return null;
+    }
 
     /** Throws error 1193 if there is no such variable. */
     SqlType getSystemVariableType(VariableScope scope, String name);

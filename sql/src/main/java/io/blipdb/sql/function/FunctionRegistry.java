@@ -1,10 +1,9 @@
 package io.blipdb.sql.function;
 
-import com.google.common.base.Ascii;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.ChargedValue;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
@@ -46,13 +45,13 @@ public final class FunctionRegistry {
         return Collections.unmodifiableSet(definitions.keySet());
     }
 
+    /** Returns whether MySQL may have a built-in function with the lower-case {@code name}, which is not defined here. */
+    public static boolean isUnimplemented(String name) {
+        return UnsupportedFunctions.isBuiltIntoMySql(name);
+    }
+
     public Expression bindCall(Call call) {
-        Definition definition = definitions.get(call.name());
-        if (definition == null) {
-            throw UnsupportedFunctions.isBuiltIntoMySql(call.name())
-                    ? SqlException.unsupported("function " + Ascii.toUpperCase(call.name()))
-                    : new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "FUNCTION", call.name());
-        }
+        Definition definition = requireNonNull(definitions.get(call.name()), call.name());
         call.checkArgumentCount(call.size() >= definition.minArguments() && call.size() <= definition.maxArguments());
         return ChargedValue.chargeIfLarge(definition.factory().apply(convertFormats(call)), call);
     }

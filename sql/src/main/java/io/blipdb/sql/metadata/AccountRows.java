@@ -1,6 +1,7 @@
 package io.blipdb.sql.metadata;
 
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
+import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Grant;
@@ -59,6 +60,31 @@ final class AccountRows {
         }
     }
 
+    /** Adds the rows of mysql.procs_priv. */
+    static void addRoutinePrivileges(MetadataSource source, RowList rows) {
+        for (Account account : source.catalog().getAccounts().getAll()) {
+            for (Grant grant : account.grants()) {
+                PrivilegeScope scope = grant.scope();
+                if (scope.routineKind() != null) {
+                    rows.addRow(
+                            account.name().host(),
+                            scope.database(),
+                            account.name().user(),
+                            scope.table(),
+                            scope.routineKind(),
+                            Stream.of(Privilege.EXECUTE, Privilege.ALTER_ROUTINE, Privilege.GRANT_OPTION)
+                                    .filter(grant.privileges()::contains)
+                                    .map(privilege -> switch (privilege) {
+                                        case EXECUTE -> "Execute";
+                                        case ALTER_ROUTINE -> "Alter Routine";
+                                        default -> "Grant";
+                                    })
+                                    .collect(joining(",")));
+                }
+            }
+        }
+    }
+
     private static Collection<Account> listVisibleAccounts(MetadataSource source) {
         Account reader = source.getAccount();
         return reader.hasPrivilege(READ_ACCOUNTS)
@@ -70,11 +96,13 @@ final class AccountRows {
     static void addGrantStatements(Account account, RowList rows) {
         for (Grant grant : getGrantsWithUsage(account)) {
             PrivilegeScope scope = grant.scope();
-            boolean abbreviated =
-                    scope.database() != null && grant.privileges().containsAll(Privilege.getAll(scope.getLevel()));
+            boolean abbreviated = scope.database() != null
+                    && scope.routineKind() == null
+                    && grant.privileges().containsAll(Privilege.getAll(scope.getLevel()));
             rows.addRow("GRANT " + (abbreviated ? "ALL PRIVILEGES" : String.join(", ", getPrivilegeNames(grant)))
                     + (scope.column() == null ? "" : " (" + quoteScopePart(scope.column()) + ")")
-                    + " ON " + quoteScopePart(scope.database()) + "." + quoteScopePart(scope.table())
+                    + " ON " + (scope.routineKind() == null ? "" : scope.routineKind() + " ")
+                    + quoteScopePart(scope.database()) + "." + quoteScopePart(scope.table())
                     + " TO " + SqlQuoting.quoteAccount(account.name())
                     + (grant.privileges().contains(Privilege.GRANT_OPTION) ? " WITH GRANT OPTION" : ""));
         }
@@ -87,7 +115,8 @@ final class AccountRows {
             switch (scope.getLevel()) {
                 case GLOBAL -> rows.addRow(grantee, CATALOG_NAME, name, grantable);
                 case DATABASE -> rows.addRow(grantee, CATALOG_NAME, scope.database(), name, grantable);
-                case TABLE -> rows.addRow(grantee, CATALOG_NAME, scope.database(), scope.table(), name, grantable);
+                case TABLE, ROUTINE ->
+                    rows.addRow(grantee, CATALOG_NAME, scope.database(), scope.table(), name, grantable);
             }
         }
     }

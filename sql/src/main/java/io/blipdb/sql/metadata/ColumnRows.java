@@ -15,6 +15,7 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,27 @@ final class ColumnRows {
     }
 
     private void addColumn(QualifiedName name, Column column, int position, String keyFlag) {
-        SqlType type = column.type();
+        rows.addJoinedRow(
+                Arrays.asList(
+                        CATALOG_NAME,
+                        name.database(),
+                        name.name(),
+                        column.name(),
+                        position + 1,
+                        formatDefault(column),
+                        column.nullable()),
+                describeType(column.type()),
+                Arrays.asList(
+                        keyFlag,
+                        formatExtra(column),
+                        formatPrivileges(name),
+                        column.comment(),
+                        column.isGenerated() ? column.source().expression() : "",
+                        null));
+    }
+
+    /** Returns the fields from DATA_TYPE to COLUMN_TYPE, which routines and their parameters have too. */
+    static List<@Nullable Object> describeType(SqlType type) {
         CharacterSet characterSet = type.collation().getCharacterSet();
         boolean hasCollation =
                 type.family() == TypeFamily.STRING && !type.collation().belongsToType();
@@ -67,14 +88,7 @@ final class ColumnRows {
         boolean hasScale = hasPrecision && type.kind() != TypeKind.BIT && type.scale() != SqlType.FLOATING_SCALE;
         long precision = (type.isInteger() ? SqlType.ofInteger(type.kind(), type.unsigned()) : type).length();
         long lengthBytes = type.length() * (type.isLargeObject() ? 1 : characterSet.getMaxBytesPerCharacter());
-        rows.addRow(
-                CATALOG_NAME,
-                name.database(),
-                name.name(),
-                column.name(),
-                position + 1,
-                formatDefault(column),
-                column.nullable(),
+        return Arrays.asList(
                 type.getName(),
                 type.isString() ? type.length() : null,
                 type.isString() ? lengthBytes : null,
@@ -83,13 +97,7 @@ final class ColumnRows {
                 type.isTemporal() && type.kind() != TypeKind.DATE ? type.scale() : null,
                 hasCollation ? characterSet.getName() : null,
                 hasCollation ? type.collation().getName() : null,
-                type.toString(),
-                keyFlag,
-                formatExtra(column),
-                formatPrivileges(name),
-                column.comment(),
-                column.isGenerated() ? column.source().expression() : "",
-                null);
+                type.toString());
     }
 
     private @Nullable String formatDefault(Column column) {

@@ -79,6 +79,14 @@ final class ListingPlanner {
                 ? null
                 : catalog.findView(new QualifiedName(database, listing.table()));
         TransactionManager manager = view == null ? null : planning.getTransactionManager();
+        String routineKind = switch (listing.kind()) {
+            case PROCEDURE_STATUS -> "PROCEDURE";
+            case FUNCTION_STATUS -> "FUNCTION";
+            default -> null;
+        };
+        int patternIndex = listing.kind() == ListingKind.TRIGGERS
+                ? findColumn(columns, "Table")
+                : routineKind == null ? 0 : findColumn(columns, "Name");
         return new ShowPlan(table.isLocal() ? Kind.LOCAL : Kind.READ, columns, (context, rows) -> {
             if (database != null) {
                 checkObject(context, catalog, database, listing.table());
@@ -94,8 +102,9 @@ final class ListingPlanner {
                 }
                 if (matchesPattern(
                                 listing.likePattern(),
-                                String.valueOf(row[0]),
-                                columns.getFirst().type())
+                                String.valueOf(row[patternIndex]),
+                                columns.get(patternIndex).type())
+                        && (routineKind == null || routineKind.equals(row[findColumn(columns, "Type")]))
                         && (condition == null || condition.isTrue(row, context))) {
                     rows.addRow(row);
                 }

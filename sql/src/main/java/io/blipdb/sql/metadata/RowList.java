@@ -2,6 +2,7 @@ package io.blipdb.sql.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of a system table. */
@@ -18,6 +19,11 @@ final class RowList {
             }
         }
         rows.add(values);
+    }
+
+    /** Adds a row that has the values of all {@code parts}. */
+    void addJoinedRow(List<?>... parts) {
+        addRow(Stream.of(parts).flatMap(List::stream).toArray());
     }
 
     List<@Nullable Object[]> getRows() {

@@ -45,6 +45,7 @@ public final class ShowPlanner {
             case ShowStatement.ShowCreateDatabase show -> planCreateDatabase(show, planning.getCatalog());
             case ShowStatement.ShowCreateTable(TableName name) -> planCreateTable(name, planning);
             case ShowStatement.ShowCreateView(TableName name) -> planCreateView(name, planning);
+            case ShowStatement.ShowCreateProgram show -> ProgramRows.planCreate(show, planning);
             case ShowStatement.ShowGrants show -> planGrants(show.user(), planning.getCatalog());
             case ShowStatement.ShowWarnings show -> planWarnings(show);
         };

@@ -119,7 +119,7 @@ public final class SystemTables {
         };
     }
 
-    /** The tables that have no case describe features that do not exist here, such as triggers, and are empty. */
+    /** The tables that have no case describe features that do not exist here, such as events, and are empty. */
     private static BiConsumer<MetadataSource, RowList> getCatalogProducer(String name) {
         return switch (name) {
             case "persisted_variables" ->
@@ -139,6 +139,10 @@ public final class SystemTables {
                 (source, rows) -> AccountRows.addPrivileges(source, Privilege.Level.DATABASE, rows);
             case "TABLE_PRIVILEGES" -> (source, rows) -> AccountRows.addPrivileges(source, Privilege.Level.TABLE, rows);
             case "COLUMN_PRIVILEGES" -> AccountRows::addColumnPrivileges;
+            case "ROUTINES" -> ProgramRows::addRoutines;
+            case "PARAMETERS" -> ProgramRows::addParameters;
+            case "TRIGGERS" -> ProgramRows::addTriggers;
+            case "procs_priv" -> AccountRows::addRoutinePrivileges;
             case "user" -> AccountRows::addUsers;
             default -> (_, _) -> {};
         };

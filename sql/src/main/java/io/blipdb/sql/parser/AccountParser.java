@@ -12,6 +12,7 @@ import io.blipdb.sql.parser.tree.AccountStatement.OldPassword;
 import io.blipdb.sql.parser.tree.AccountStatement.PrivilegeLevel;
 import io.blipdb.sql.parser.tree.AccountStatement.Revoke;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
 import java.util.ArrayList;
@@ -247,7 +248,11 @@ final class AccountParser {
     private static PrivilegeLevel parseLevel(TokenCursor tokens) {
 
         tokens.expect("ON");
-        tokens.rejectUnsupported("privileges on a ", "FUNCTION", "PROCEDURE");
+        if (tokens.isAt("PROCEDURE") || (tokens.isAt("FUNCTION") && !tokens.isAt(1, "TO") && !tokens.isAt(1, "FROM"))) {
+            ProgramKind kind = ProgramKind.valueOf(tokens.advance().keyword());
+            TableName routine = NameParser.parseTableName(tokens);
+            return new PrivilegeLevel(false, routine.database(), routine.name(), kind);
+        }
         tokens.accept("TABLE");
         if (tokens.accept("*")) {
             return new PrivilegeLevel(tokens.acceptSequence(".", "*"), null, null);

@@ -42,7 +42,9 @@ final class DefinitionTranslator {
     }
 
     String translateDefinitions() {
-        if (!(statement instanceof SchemaStatement) || statement instanceof SchemaStatement.CreateView) {
+        if (!(statement instanceof SchemaStatement)
+                || statement instanceof SchemaStatement.CreateView
+                || statement instanceof SchemaStatement.DefineProgram) {
             return sql;
         }
         List<Integer> characterSetEnds = new ArrayList<>();

@@ -12,6 +12,8 @@ import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
 import io.blipdb.sql.parser.tree.ExpressionNode.InsertedValue;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ExpressionNode.RowConstructor;
+import io.blipdb.sql.parser.tree.ObjectReferences;
+import io.blipdb.sql.parser.tree.TableName;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -109,7 +111,20 @@ final class FunctionParser {
         if (name.equals("WEIGHT_STRING")) {
             tokens.rejectUnsupported(name + " with ", "AS");
         }
+        recordCall(tokens, new TableName(null, name));
         return new FunctionCall(name, arguments);
+    }
+
+    static ExpressionNode parseQualifiedCall(TokenCursor tokens, TableName name) {
+        recordCall(tokens, name);
+        return new ExpressionNode.QualifiedCall(name, tokens.parsePossiblyEmptyList(ExpressionParser::parseExpression));
+    }
+
+    private static void recordCall(TokenCursor tokens, TableName name) {
+        ObjectReferences references = tokens.findReferences();
+        if (references != null) {
+            references.getFunctions().add(name);
+        }
     }
 
     private static FunctionCall parseJsonValue(TokenCursor tokens) {

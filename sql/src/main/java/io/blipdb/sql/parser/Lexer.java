@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  */
 final class Lexer {
     /** Version comments up to this version are executed. */
-    private static final int SERVER_VERSION = 80499;
+    static final int SERVER_VERSION = 80499;
 
     /** SET_VAR of anything but a tuning variable. */
     private static final Pattern SEMANTIC_HINT =

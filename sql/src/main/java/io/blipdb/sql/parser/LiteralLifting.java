@@ -34,6 +34,8 @@ final class LiteralLifting {
                 "CAST CONVERT FROM_UNIXTIME STR_TO_DATE DATE REPLACE TRIM SHA1 SHA2 CRC32 INET_ATON INET6_ATON FROM_BASE64 AES_ENCRYPT"),
         /** Drivers put it before a byte array. */
         BINARY_INTRODUCER("_BINARY"),
+        /** The arguments of the procedure are ordinary operands. */
+        CALL("CALL"),
         OTHER("");
 
         private final String words;
@@ -61,6 +63,7 @@ final class LiteralLifting {
 
     private boolean isInTopSelectList;
     private boolean isAtFirstArgument;
+    private boolean isAtProcedureName;
     private boolean isInTopOrderClause;
     private boolean mayMatchOrderItems;
     private int depth;
@@ -116,6 +119,7 @@ final class LiteralLifting {
 
     private void observeWord(Role role, int end) {
         mayMatchOrderItems |= role == Role.FIXED_CLAUSE || role == Role.DEDUPLICATION;
+        isAtProcedureName |= role == Role.CALL;
         if (role == Role.SELECT_LIST) {
             observeSelect(end);
         } else if (role == Role.FIXED_CLAUSE || role == Role.ORDER_CLAUSE) {
@@ -154,7 +158,9 @@ final class LiteralLifting {
     private void observeSymbol(char symbol) {
         if (symbol == '(') {
             depth++;
-            if (isAfterName() && fixedDepth == NOT_FIXED) {
+            if (isAtProcedureName) {
+                isAtProcedureName = false;
+            } else if (isAfterName() && fixedDepth == NOT_FIXED) {
                 isAtFirstArgument = previousRole == Role.CONVERSION;
                 fixedDepth = depth;
                 fixedByClause = false;

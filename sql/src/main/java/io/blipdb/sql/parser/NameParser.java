@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.SystemVariable;
+import io.blipdb.sql.parser.tree.ObjectReferences;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import java.util.HexFormat;
@@ -61,6 +62,15 @@ final class NameParser {
 
     /** Stops before {@code .*}, which the caller handles where it is legal. */
     static TableName parseTableName(TokenCursor tokens) {
+        TableName name = parseQualifiedName(tokens);
+        ObjectReferences references = tokens.findReferences();
+        if (references != null) {
+            references.getTables().add(name);
+        }
+        return name;
+    }
+
+    static TableName parseQualifiedName(TokenCursor tokens) {
         String first = parseIdentifier(tokens);
         if (tokens.isAt(1, "*") || !tokens.accept(".")) {
             return new TableName(null, first);

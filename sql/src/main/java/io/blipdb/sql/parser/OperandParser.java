@@ -14,6 +14,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode.UserVariableAssignment;
 import io.blipdb.sql.parser.tree.ExpressionNode.When;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.TableName;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -72,10 +73,12 @@ final class OperandParser {
         if (!tokens.peek().isIdentifier()) {
             throw tokens.createError("expected an expression");
         }
-        ColumnReference column = NameParser.parseColumnReference(tokens);
-        if (tokens.isAt("(")) {
-            throw SqlException.unsupported("stored functions");
+        ColumnReference name = NameParser.parseColumnReference(tokens);
+        if (tokens.isAt("(") && name.table() != null && name.database() == null) {
+            return FunctionParser.parseQualifiedCall(tokens, new TableName(name.table(), name.name()));
         }
+        ProgramVariables variables = tokens.findProgramVariables();
+        ExpressionNode column = variables == null ? name : variables.resolveName(name);
         boolean unquote = tokens.accept("->>");
         if (!unquote && !tokens.accept("->")) {
             return column;

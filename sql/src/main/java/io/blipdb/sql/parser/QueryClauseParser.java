@@ -2,11 +2,13 @@ package io.blipdb.sql.parser;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AssignmentTarget;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.LockingClause.WaitOption;
+import io.blipdb.sql.parser.tree.ObjectReferences;
 import io.blipdb.sql.parser.tree.OrderItem;
 import io.blipdb.sql.parser.tree.TableName;
 import java.util.ArrayList;
@@ -52,10 +54,21 @@ final class QueryClauseParser {
         if (!tokens.getIntoVariables().isEmpty()) {
             throw new SqlException(ErrorCode.MULTIPLE_INTO_CLAUSES);
         }
-        if (tokens.peek().isIdentifier()) {
-            throw new SqlException(ErrorCode.SP_UNDECLARED_VAR, tokens.peek().name());
+        tokens.getIntoVariables().addAll(tokens.parseList(QueryClauseParser::parseTarget));
+    }
+
+    /** Parses a user variable, or a variable of the enclosing stored program. */
+    static AssignmentTarget parseTarget(TokenCursor tokens) {
+        if (tokens.isAt(TokenType.AT_NAME)) {
+            return new AssignmentTarget.User(NameParser.parseUserVariableName(tokens));
         }
-        tokens.getIntoVariables().addAll(tokens.parseList(NameParser::parseUserVariableName));
+        String name = NameParser.parseIdentifier(tokens);
+        ProgramVariables variables = tokens.findProgramVariables();
+        Integer slot = variables == null ? null : variables.findSlot(name);
+        if (slot == null) {
+            throw new SqlException(ErrorCode.SP_UNDECLARED_VAR, name);
+        }
+        return new AssignmentTarget.Local(slot);
     }
 
     static List<LockingClause> parseLocking(TokenCursor tokens) {
@@ -71,6 +84,10 @@ final class QueryClauseParser {
                         : List.of();
                 clauses.add(new LockingClause(exclusive, tables, parseWaitOption(tokens)));
             } else {
+                ObjectReferences references = tokens.findReferences();
+                if (references != null) {
+                    clauses.forEach(references::recordLockingRead);
+                }
                 return clauses;
             }
         }
@@ -84,6 +101,10 @@ final class QueryClauseParser {
     }
 
     private static ExpressionNode parseLimitValue(TokenCursor tokens) {
+        ProgramVariables variables = tokens.findProgramVariables();
+        if (variables != null && tokens.peek().isIdentifier()) {
+            return variables.parseLimitVariable(tokens);
+        }
         Literal literal = tokens.peek().literal();
         boolean valid = literal == null ? tokens.isAt("?") : literal.value() instanceof Long;
         if (!valid) {

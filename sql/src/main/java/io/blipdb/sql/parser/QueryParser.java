@@ -2,6 +2,7 @@ package io.blipdb.sql.parser;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AssignmentTarget;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.LockingClause;
@@ -43,8 +44,15 @@ final class QueryParser {
     /** Parses a query that is a whole statement, after its optional {@code with} clause. */
     static Statement parseQueryStatement(TokenCursor tokens, @Nullable With with) {
         Query query = parseRemainder(tokens, with, parsePrimary(tokens));
-        List<String> variableNames = List.copyOf(tokens.getIntoVariables());
-        return variableNames.isEmpty() ? query : new Statement.SelectInto(query, variableNames);
+        // The grammar of stored programs takes the targets itself.
+        if (tokens.getIntoVariables().isEmpty() || tokens.findProgramVariables() != null) {
+            return query;
+        }
+        return new Statement.SelectInto(
+                query,
+                tokens.getIntoVariables().stream()
+                        .map(target -> ((AssignmentTarget.User) target).name())
+                        .toList());
     }
 
     /** Parses a query that is part of another construct. */

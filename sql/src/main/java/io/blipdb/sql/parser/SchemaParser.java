@@ -44,19 +44,7 @@ import java.util.function.Function;
 /** Parses CREATE, ALTER, DROP, RENAME and table maintenance, each after its first keyword. */
 final class SchemaParser {
     private static final String[] UNSUPPORTED_OBJECTS = {
-        "PROCEDURE",
-        "FUNCTION",
-        "AGGREGATE",
-        "TRIGGER",
-        "EVENT",
-        "SERVER",
-        "TABLESPACE",
-        "UNDO",
-        "LOGFILE",
-        "RESOURCE",
-        "INSTANCE",
-        "SPATIAL",
-        "PACKAGE"
+        "AGGREGATE", "EVENT", "SERVER", "TABLESPACE", "UNDO", "LOGFILE", "RESOURCE", "INSTANCE", "SPATIAL", "PACKAGE"
     };
 
     private SchemaParser() {}
@@ -94,6 +82,9 @@ final class SchemaParser {
 
     static Statement parseAlter(TokenCursor tokens) {
         tokens.rejectUnsupported("ALTER ", "SEQUENCE");
+        if (tokens.isAt("PROCEDURE") || tokens.isAt("FUNCTION")) {
+            return ProgramParser.parseAlter(tokens);
+        }
         if (tokens.accept("TABLE")) {
             return AlterTableParser.parseAlterTable(tokens);
         }
@@ -109,11 +100,12 @@ final class SchemaParser {
     }
 
     static Statement parseDrop(TokenCursor tokens) {
-        for (SessionStatement.ProgramKind kind : SessionStatement.ProgramKind.values()) {
-            if (tokens.accept(kind.name())) {
-                return new SessionStatement.DropProgram(
-                        kind, tokens.acceptSequence("IF", "EXISTS"), NameParser.parseTableName(tokens));
-            }
+        if (ProgramParser.isAtKind(tokens)) {
+            return ProgramParser.parseDrop(tokens);
+        }
+        if (tokens.accept("EVENT")) {
+            return new SessionStatement.DropEvent(
+                    tokens.acceptSequence("IF", "EXISTS"), NameParser.parseTableName(tokens));
         }
         tokens.rejectUnsupported("DROP ", UNSUPPORTED_OBJECTS);
         if (tokens.accept("INDEX")) {
@@ -192,7 +184,7 @@ final class SchemaParser {
         return List.copyOf(elements);
     }
 
-    private static ExistingTableAction parseExistingTableAction(TokenCursor tokens, boolean orReplace) {
+    static ExistingTableAction parseExistingTableAction(TokenCursor tokens, boolean orReplace) {
         if (!acceptIfNotExists(tokens)) {
             return orReplace ? ExistingTableAction.REPLACE : ExistingTableAction.FAIL;
         }
@@ -252,12 +244,17 @@ final class SchemaParser {
         return new AlterTable(table, List.copyOf(actions), true);
     }
 
-    private static CreateView parseView(TokenCursor tokens, ViewMode mode) {
+    /** The definition of a stored program can start like that of a view. */
+    private static SchemaStatement parseView(TokenCursor tokens, ViewMode mode) {
+        boolean hasAlgorithmClause = tokens.isAt("ALGORITHM");
         String algorithm = tokens.acceptSequence("ALGORITHM", "=")
                 ? tokens.expectAny("UNDEFINED", "MERGE", "TEMPTABLE")
                 : "UNDEFINED";
         boolean hasDefinerClause = tokens.acceptSequence("DEFINER", "=");
         UserName definer = hasDefinerClause ? AccountParser.parseUserOrCurrent(tokens) : null;
+        if (mode != ViewMode.ALTER && !hasAlgorithmClause && ProgramParser.isAtKind(tokens)) {
+            return ProgramParser.parseCreate(tokens, mode == ViewMode.CREATE_OR_REPLACE, definer);
+        }
         tokens.rejectUnsupported(mode == ViewMode.ALTER ? "ALTER " : "CREATE ", UNSUPPORTED_OBJECTS);
         boolean hasSecurityClause = tokens.acceptSequence("SQL", "SECURITY");
         boolean invokerSecurity =

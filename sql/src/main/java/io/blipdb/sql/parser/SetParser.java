@@ -40,15 +40,20 @@ final class SetParser {
         // A scope keyword also applies to the later assignments that name no scope.
         VariableScope currentScope = VariableScope.SESSION;
         do {
-            VariableScope scope = parseAssignmentScope(tokens);
-            if (scope == VariableScope.UNSPECIFIED) {
-                items.add(parseItem(tokens, currentScope));
-            } else {
-                currentScope = scope;
-                items.add(parseNamedVariable(tokens, scope));
-            }
+            currentScope = parseScopedItem(tokens, currentScope, items);
         } while (tokens.accept(","));
         return new SetVariables(List.copyOf(items));
+    }
+
+    /** Adds the next assignment to {@code items}, and returns the scope of those that follow it. */
+    static VariableScope parseScopedItem(TokenCursor tokens, VariableScope currentScope, List<SetItem> items) {
+        VariableScope scope = parseAssignmentScope(tokens);
+        if (scope == VariableScope.UNSPECIFIED) {
+            items.add(parseItem(tokens, currentScope));
+            return currentScope;
+        }
+        items.add(parseNamedVariable(tokens, scope));
+        return scope;
     }
 
     static VariableScope parseAssignmentScope(TokenCursor tokens) {

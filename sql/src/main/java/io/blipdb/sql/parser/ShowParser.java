@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.ShowStatement.ListingKind;
 import io.blipdb.sql.parser.tree.ShowStatement.ShowCreateDatabase;
@@ -54,7 +55,11 @@ final class ShowParser {
     }
 
     private static ShowStatement parseShowCreate(TokenCursor tokens) {
-        tokens.rejectUnsupported("SHOW CREATE ", "PROCEDURE", "FUNCTION", "TRIGGER", "EVENT", "USER");
+        tokens.rejectUnsupported("SHOW CREATE ", "EVENT", "USER");
+        ProgramKind programKind = tokens.acceptConstant(ProgramKind.values());
+        if (programKind != null) {
+            return new ShowStatement.ShowCreateProgram(programKind, NameParser.parseTableName(tokens));
+        }
         return switch (tokens.expectAny("TABLE", "VIEW", "DATABASE", "SCHEMA")) {
             case "TABLE" -> new ShowCreateTable(NameParser.parseTableName(tokens));
             case "VIEW" -> new ShowCreateView(NameParser.parseTableName(tokens));

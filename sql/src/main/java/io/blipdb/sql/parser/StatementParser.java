@@ -3,6 +3,7 @@ package io.blipdb.sql.parser;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SchemaStatement.MaintenanceOperation;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -19,7 +20,8 @@ final class StatementParser {
     private static final ImmutableSet<String> DATA_STATEMENTS =
             Keywords.splitWords("SELECT INSERT UPDATE DELETE REPLACE WITH TABLE VALUES (");
     private static final ImmutableSet<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "BINLOG CACHE CALL CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
+            "BINLOG CACHE CHECKSUM CLONE HANDLER HELP IMPORT INSTALL PURGE RESTART SHUTDOWN STOP UNINSTALL XA");
+    private static final ImmutableSet<String> CONDITION_STATEMENTS = Keywords.splitWords("SIGNAL RESIGNAL GET");
     private static final ImmutableSet<String> REPLICA_VERBS = Keywords.splitWords("START STOP RESET");
 
     private StatementParser() {}
@@ -36,6 +38,8 @@ final class StatementParser {
         Statement statement;
         if (DATA_STATEMENTS.contains(tokens.peekKeyword())) {
             statement = parseDataStatement(tokens);
+        } else if (CONDITION_STATEMENTS.contains(tokens.peekKeyword())) {
+            statement = new Statement.Compound(new ProgramGrammar(tokens, ProgramKind.PROCEDURE, null).compileBody());
         } else {
             Function<TokenCursor, Statement> rule = findRule(tokens);
             tokens.advance();
@@ -86,6 +90,7 @@ final class StatementParser {
             case "EXECUTE" -> SessionParser::parseExecute;
             case "DEALLOCATE" -> SessionParser::parseDeallocate;
             case "DO" -> SessionParser::parseDo;
+            case "CALL" -> ProgramParser::parseCall;
             default ->
                 throw UNSUPPORTED_STATEMENTS.contains(keyword)
                         ? SqlException.unsupported(keyword + " statements")

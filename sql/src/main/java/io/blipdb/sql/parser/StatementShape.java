@@ -20,7 +20,8 @@ public final class StatementShape {
 
     private static final int INITIAL_KEY_CAPACITY = 512;
 
-    private static final String[] LIFTED_STATEMENTS = {"SELECT", "UPDATE", "INSERT", "DELETE", "REPLACE", "WITH"};
+    private static final String[] LIFTED_STATEMENTS = {"SELECT", "UPDATE", "INSERT", "DELETE", "REPLACE", "WITH", "CALL"
+    };
 
     private final RequestText text;
     private final int offset;
@@ -37,6 +38,7 @@ public final class StatementShape {
     private int endOffset;
     private int skippedTokenCount;
     private boolean hasNextStatement;
+    private boolean isCreation;
 
     private StatementShape(RequestText text, int offset, ParserOptions options, List<LiftedLiteral> literals) {
         this.text = text;
@@ -66,6 +68,9 @@ public final class StatementShape {
             shape.skipToTerminator(lexer);
         }
         shape.scanTrailingTerminators(lexer);
+        if (shape.hasNextStatement && shape.isCreation) {
+            shape.extendToProgramEnd(sql);
+        }
         return shape;
     }
 
@@ -154,6 +159,7 @@ public final class StatementShape {
         soleColumnLabel = lexer.isKeyword("SELECT") ? lookahead.findSoleExistsLabel(lexer.getEnd()) : null;
         var lifting = new LiteralLifting(lookahead, soleColumnLabel != null || lexer.isKeyword("INSERT", "REPLACE"));
         boolean liftable = lexer.isKeyword(LIFTED_STATEMENTS);
+        isCreation = !liftable && lexer.isKeyword("CREATE");
         boolean previousLifted = false;
         int copiedOffset = liftable && isOmissible(offset, lexer.getStart()) ? lexer.getStart() : offset;
         int end = copiedOffset;
@@ -188,6 +194,20 @@ public final class StatementShape {
     /** Returns whether the key may omit these comments, in which tracing libraries put an id for each request. */
     private boolean isOmissible(int fromOffset, int toOffset) {
         return fromOffset == toOffset || text.getString().indexOf("/*!", offset, toOffset) < 0;
+    }
+
+    /** Only the grammar tells which semicolon ends the definition of a stored program. */
+    private void extendToProgramEnd(String sql) {
+        int programEnd = ProgramParser.findDefinitionEnd(sql, offset, options);
+        if (programEnd >= endOffset) {
+            key = null;
+            hasNextStatement = false;
+            Lexer lexer = new Lexer(sql, offset, options);
+            do {
+                skipToTerminator(lexer);
+            } while (lexer.getStart() < programEnd);
+            scanTrailingTerminators(lexer);
+        }
     }
 
     private void skipToTerminator(Lexer lexer) {

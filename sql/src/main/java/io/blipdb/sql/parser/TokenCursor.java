@@ -3,7 +3,9 @@ package io.blipdb.sql.parser;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AssignmentTarget;
 import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
+import io.blipdb.sql.parser.tree.ObjectReferences;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -19,7 +21,7 @@ final class TokenCursor {
 
     private final TokenReader reader;
     private final Token[] lookahead = new Token[LOOKAHEAD_CAPACITY];
-    private final List<String> intoVariables = new ArrayList<>();
+    private final List<AssignmentTarget> intoVariables = new ArrayList<>();
     private int consumedCount;
     private int readCount;
     private int previousEnd;
@@ -29,6 +31,8 @@ final class TokenCursor {
     private @Nullable Token endToken;
     private @Nullable IdentityHashMap<Object, TextRange> nodeRanges;
     private @Nullable List<Token> recordedTokens;
+    private @Nullable ProgramVariables programVariables;
+    private @Nullable ObjectReferences references;
 
     record TextRange(int start, int end) {}
 
@@ -65,6 +69,47 @@ final class TokenCursor {
             recordedTokens.add(token);
         }
         return token;
+    }
+
+    /** Consumes the semicolon that is the current token, which within a stored program does not end the statement. */
+    void skipSemicolon() {
+        advance();
+        readCount = consumedCount;
+        endToken = null;
+    }
+
+    /** Returns null outside the body of a stored program. */
+    @Nullable
+    ProgramVariables findProgramVariables() {
+        return programVariables;
+    }
+
+    void setProgramVariables(@Nullable ProgramVariables variables) {
+        programVariables = variables;
+    }
+
+    /** Returns an object that receives the names that are parsed from now on. */
+    ObjectReferences trackReferences() {
+        references = new ObjectReferences();
+        return references;
+    }
+
+    /** Returns null unless {@link #trackReferences} was called. */
+    @Nullable
+    ObjectReferences findReferences() {
+        return references;
+    }
+
+    int getPreviousEnd() {
+        return previousEnd;
+    }
+
+    int getStartOffset() {
+        return reader.getStartOffset();
+    }
+
+    String getSql() {
+        return reader.getSql();
     }
 
     String peekKeyword() {
@@ -209,7 +254,7 @@ final class TokenCursor {
     }
 
     /** Returns the mutable targets of the statement's INTO clause, which can stand in several places of a query. */
-    List<String> getIntoVariables() {
+    List<AssignmentTarget> getIntoVariables() {
         return intoVariables;
     }
 

@@ -12,6 +12,7 @@ final class TokenReader {
     private final String sql;
     private final ParserOptions options;
     private final Lexer lexer;
+    private final int startOffset;
     private final int[] liftedOffsets;
     private final boolean placeholdersAllowed;
     private int liftedCount;
@@ -21,8 +22,13 @@ final class TokenReader {
         this.sql = sql;
         this.options = options;
         this.lexer = new Lexer(sql, offset, options);
+        this.startOffset = offset;
         this.liftedOffsets = liftedOffsets;
         this.placeholdersAllowed = placeholdersAllowed;
+    }
+
+    int getStartOffset() {
+        return startOffset;
     }
 
     String getSql() {

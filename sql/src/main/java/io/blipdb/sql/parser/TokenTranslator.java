@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The part of {@link SourceDialect#translateStatement} that needs no syntax tree. It also removes comments. */
+/** The part of {@link SourceDialect#translateStatement} that needs no syntax tree. It also removes comments, except from stored programs. */
 final class TokenTranslator {
     /** {@code separator} is the whitespace before the token. */
     private record Lexeme(TokenType type, String separator, String text) {}
@@ -28,6 +28,12 @@ final class TokenTranslator {
     private static final Pattern COMPRESSIBLE_TYPE =
             Pattern.compile("(?i)(TINY|MEDIUM|LONG)?(TEXT|BLOB)|VAR(CHAR|BINARY)|JSON");
 
+    /** The tokens of CREATE OR REPLACE DEFINER = user@host, and the keyword that follows them. */
+    private static final int MAX_PROGRAM_PREFIX_LENGTH = 8;
+
+    private static final Pattern PLAIN_COMMENTS =
+            Pattern.compile("(?s)(?:\\s++|(?:#|--)[^\\n]*+\\n|(?>/\\*(?!M?!).*?\\*/))*+");
+
     private final SourceDialect dialect;
     private final List<Lexeme> lexemes = new ArrayList<>();
     private boolean isAlterIgnore;
@@ -38,6 +44,7 @@ final class TokenTranslator {
         var lexer = new Lexer(sql, 0, dialect.options(), dialect.isMariaDb());
         Matcher clause = MYSQL_ONLY_CLAUSE.matcher(sql).useTransparentBounds(true);
         int clauseEnd = 0;
+        boolean isProgram = false;
         int previousEnd = 0;
         for (TokenType type = lexer.scanToken(); type != TokenType.END; type = lexer.scanToken()) {
             if (dialect.isForMariaDb()
@@ -49,8 +56,18 @@ final class TokenTranslator {
             }
             String skipped = sql.substring(previousEnd, lexer.getStart());
             previousEnd = lexer.getEnd();
-            lexemes.add(
-                    new Lexeme(type, skipped.isBlank() ? skipped : " ", sql.substring(lexer.getStart(), previousEnd)));
+            isProgram |= lexemes.size() < MAX_PROGRAM_PREFIX_LENGTH
+                    && matchesAt(0, "CREATE")
+                    && !matchesAt(1, "TABLE")
+                    && lexer.isKeyword("PROCEDURE", "FUNCTION", "TRIGGER");
+            lexemes.add(new Lexeme(
+                    type,
+                    skipped.isBlank()
+                                    || (isProgram
+                                            && PLAIN_COMMENTS.matcher(skipped).matches())
+                            ? skipped
+                            : " ",
+                    sql.substring(lexer.getStart(), previousEnd)));
         }
         if (dialect.isMariaDb()) {
             removeStatementSettings();

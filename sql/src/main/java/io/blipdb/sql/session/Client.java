@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.session.program.BufferedResultSet;
 import io.blipdb.sql.type.codec.CellSelection;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -55,6 +56,18 @@ public interface Client {
     void discardResultSet();
 
     void finishResultSet(boolean hasMoreResults);
+
+    /** Sends a whole result set of a procedure, which more results follow. */
+    default void sendResultSet(BufferedResultSet resultSet) {
+        startResultSet(resultSet.description());
+        resultSet.rows().forEach(this::addRow);
+        finishResultSet(true);
+    }
+
+    /** Returns whether the client can read the result sets of a procedure. */
+    default boolean acceptsMultipleResults() {
+        return true;
+    }
 
     void finishUpdate(UpdateResult result, boolean hasMoreResults);
 

@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.blipdb.program.Condition;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -27,16 +28,20 @@ import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.session.command.CallCommand;
 import io.blipdb.sql.session.command.CommandContext;
 import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.program.CallResult;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.record.TransactionRecord;
+import io.blipdb.sql.session.state.Diagnostics;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.type.TypedValue;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -58,7 +63,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The services of a session for one statement. It outlives the statement's restarts and retries. */
-final class ExecutionContext implements CommandContext {
+sealed class ExecutionContext implements CommandContext permits NestedContext {
     private static final double MICROS_PER_SECOND = 1e6;
     private static final @Nullable Object[] NO_PARAMETERS = {};
 
@@ -80,6 +85,9 @@ final class ExecutionContext implements CommandContext {
     private @Nullable StatementTrace originalTrace;
     private @Nullable StatementInputs inputs;
     private @Nullable CompletableFuture<?> pinning;
+    private @Nullable Plan executedPlan;
+    private @Nullable ProgramRunner programs;
+    private @Nullable CallResult callResult;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -114,6 +122,11 @@ final class ExecutionContext implements CommandContext {
             beginExternalEffect();
         }
         session.getRecorder().noteExecution(plan);
+        executedPlan = plan;
+        if (programs != null) {
+            programs.startExecution();
+            callResult = null;
+        }
         inputs = null;
         parameters = planParameters;
         transaction = planTransaction;
@@ -142,6 +155,56 @@ final class ExecutionContext implements CommandContext {
             transaction.getStatementControl().disableStatementRestart();
         }
         isRepeatable = false;
+    }
+
+    Plan getPlan() {
+        return requireNonNull(executedPlan);
+    }
+
+    ProgramRunner getPrograms() {
+        if (programs == null) {
+            programs = new ProgramRunner(session, control, this);
+        }
+        return programs;
+    }
+
+    /** Returns null if no execution of the statement has run a stored program. */
+    @Nullable
+    ProgramRunner findPrograms() {
+        return programs;
+    }
+
+    /** Returns null unless the last execution has run a CALL or a part of one. */
+    @Nullable
+    CallResult findCallResult() {
+        return callResult;
+    }
+
+    @Override
+    public boolean hasRunPrograms() {
+        return programs != null && programs.hasRunPrograms();
+    }
+
+    @Override
+    public void startCall(CallCommand call, List<TypedValue> arguments, ResultSink sink) {
+        callResult = getPrograms().getSegment().startCall(call, arguments, sink);
+    }
+
+    @Override
+    public void resumeCall(ResultSink sink) {
+        callResult = getPrograms().getSegment().resumeCall(sink);
+    }
+
+    /** Precedes a wait or an effect that other sessions can observe. Only a statement within a stored program may lack this. */
+    void requireOwnStatement() {}
+
+    void addCondition(Condition condition) {
+        state.getDiagnostics().addCondition(condition);
+    }
+
+    Diagnostics.Contents getPreviousDiagnostics() {
+        Diagnostics previous = state.getPreviousDiagnostics();
+        return new Diagnostics.Contents(previous.getEntries(), previous.getTotalCount(), previous.getErrorCount());
     }
 
     /** Precedes an effect outside the transaction, after which the transaction is not replayed and its session not moved. */
@@ -423,7 +486,7 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public boolean hasSqlMode(String name) {
-        return state.getVariables().getStatementSettings().sqlMode().contains(name);
+        return state.getSqlMode().contains(name);
     }
 
     @Override
@@ -602,7 +665,7 @@ final class ExecutionContext implements CommandContext {
         session.getPreparedStatements().closeNamedStatement(name);
     }
 
-    private TableLockWait getTableLockWait() {
+    TableLockWait getTableLockWait() {
         if (tableLockWait == null) {
             tableLockWait = new TableLockWait(session, isReplay());
         }

@@ -82,6 +82,7 @@ final class Failures {
                             VIEW_INVALID,
                             OPTION_PREVENTS_STATEMENT,
                             SPECIFIC_ACCESS_DENIED_ERROR,
+                            PROCACCESS_DENIED_ERROR,
                             ROLE_NOT_GRANTED -> true;
                     default -> false;
                 };

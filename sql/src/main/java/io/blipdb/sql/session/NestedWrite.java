@@ -54,6 +54,12 @@ final class NestedWrite implements ResultSink {
         control.checkInterruption();
         PlanRequest request =
                 new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
+        CallStep step = session.getState().findProgramScope() == null
+                ? null
+                : session.getRequest().findCallStep();
+        if (step != null && step.namedSource() == null) {
+            return engine.getPlanCache().createUncachedPlan(statement, step.getVariableTypes(), request);
+        }
         return engine.getPlanCache().createUncachedPlan(statement, parameters, request);
     }
 

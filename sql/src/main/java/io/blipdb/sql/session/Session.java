@@ -23,6 +23,7 @@ import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.record.SessionSettings;
+import io.blipdb.sql.session.state.ProgramScope;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -54,6 +55,9 @@ public final class Session implements AutoCloseable {
             AtomicReferenceFieldUpdater.<Session, @Nullable StatementExecution>newUpdater(
                     Session.class, StatementExecution.class, "execution");
 
+    /** The latest definer that a stored program has run as, with its default roles. */
+    private record DefinerAccount(Account account, long catalogVersion) {}
+
     private final long id;
     private final SqlEngine engine;
     private final Client client;
@@ -68,6 +72,10 @@ public final class Session implements AutoCloseable {
     private final SessionMigration migration;
 
     private volatile SessionState state;
+
+    /** Present while a CALL takes several statements. */
+    private volatile @Nullable ProcedureCall call;
+
     private volatile AccountIdentity accountIdentity = UNAUTHENTICATED;
     private volatile @Nullable StatementExecution execution;
 
@@ -76,6 +84,7 @@ public final class Session implements AutoCloseable {
 
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
+    private @Nullable DefinerAccount definerAccount;
     private @Nullable List<AccountName> selectedRoles;
     private @Nullable SessionSettings cachedSettings;
     private long settingsVersion;
@@ -251,8 +260,37 @@ public final class Session implements AutoCloseable {
         return engine;
     }
 
+    /** Returns what receives the replies of the current statement. */
     Client getClient() {
-        return client;
+        ProcedureCall current = call;
+        return current == null ? client : current;
+    }
+
+    @Nullable
+    ProcedureCall findCall() {
+        return call;
+    }
+
+    void setCall(@Nullable ProcedureCall newCall) {
+        ProcedureCall ended = call;
+        if (ended != null) {
+            ended.releaseMemory();
+        }
+        call = newCall;
+        recorder.preventExport();
+    }
+
+    StatementRequest getRequest() {
+        return requireNonNull(execution).getRequest();
+    }
+
+    /** Starts the statement that follows the answered {@code request}, if there is one. */
+    void continueRequest(StatementRequest request) {
+        if (request.hasNextStatement()) {
+            CompletableFuture<?> writable =
+                    client.isOutputFull() ? client.flushOutput() : CompletableFuture.completedFuture(true);
+            writable.thenRun(() -> client.getEventLoop().execute(() -> startStatement(request.createNextRequest())));
+        }
     }
 
     SessionLocks getUserLocks() {
@@ -376,8 +414,30 @@ public final class Session implements AutoCloseable {
         return accountIdentity.name().user();
     }
 
-    /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
+    /** Returns the account that the current statement runs as in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
+        ProgramScope scope = state.findProgramScope();
+        return getAccount(scope == null ? null : scope.account(), catalog);
+    }
+
+    /** Returns {@code definer}, or the session's own account if that is null. */
+    Account getAccount(@Nullable AccountName definer, Catalog catalog) {
+        if (definer == null) {
+            return getOwnAccount(catalog);
+        }
+        if (definerAccount == null
+                || definerAccount.catalogVersion() != catalog.getVersion()
+                || !definerAccount.account().name().equals(definer)) {
+            Account stored = requireNonNullElse(
+                    catalog.getAccounts().findAccount(definer),
+                    new Account(new AccountIdentity(definer, Account.NO_ID), Credential.NO_PASSWORD, true));
+            definerAccount = new DefinerAccount(
+                    catalog.getAccounts().activateRoles(stored, RoleGrant::activeByDefault), catalog.getVersion());
+        }
+        return definerAccount.account();
+    }
+
+    private Account getOwnAccount(Catalog catalog) {
         Account effective = account;
         if (effective == null || accountCatalogVersion != catalog.getVersion()) {
             Account stored = requireNonNullElse(
@@ -422,7 +482,12 @@ public final class Session implements AutoCloseable {
     /** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
         StatementExecution suspended = suspendedExecution;
-        interruptExecution(suspended == null ? execution : suspended);
+        StatementExecution target = suspended == null ? execution : suspended;
+        ProcedureCall targetCall = call;
+        if (target != null || targetCall != null) {
+            client.getEventLoop().execute(() -> interruptCall(target, targetCall));
+        }
+        interruptExecution(target);
     }
 
     /** Interrupts the replayed statement, if one is executing, which rolls back the transaction. */
@@ -432,6 +497,16 @@ public final class Session implements AutoCloseable {
 
     void setSuspendedExecution(@Nullable StatementExecution suspendedExecution) {
         this.suspendedExecution = suspendedExecution;
+    }
+
+    /** A CALL may have gone on to another statement since KILL QUERY found {@code target}. */
+    private void interruptCall(@Nullable StatementExecution target, @Nullable ProcedureCall targetCall) {
+        ProcedureCall current = call;
+        if (current != null && (current.equals(targetCall) || (target != null && current.isFor(target.getRequest())))) {
+            current.interrupt();
+            StatementExecution suspended = suspendedExecution;
+            interruptExecution(suspended == null ? execution : suspended);
+        }
     }
 
     private void interruptExecution(@Nullable StatementExecution target) {
@@ -491,6 +566,11 @@ public final class Session implements AutoCloseable {
                     transactionStartNanos = request.getStartNanos();
                 }
             }
+            CallStep step = request.findCallStep();
+            if (step != null) {
+                state.setProgramScope(step.findScope());
+                state.setRowCount(step.position().rowCount());
+            }
             StatementExecution newExecution = new StatementExecution(this, request);
             if (isStatementKilled) {
                 isStatementKilled = false;
@@ -510,6 +590,7 @@ public final class Session implements AutoCloseable {
      */
     boolean endStatement(StatementRequest request, boolean isFinal) {
         request.releaseMemory();
+        state.setProgramScope(null);
         EXECUTION.lazySet(this, null);
         idleSinceNanos = System.nanoTime();
         if (isFinal && !request.isReplay()) {
@@ -642,6 +723,7 @@ public final class Session implements AutoCloseable {
     }
 
     private void releaseResources() {
+        setCall(null);
         migration.rollBackTransaction();
         recorder.clear();
         state.getUserVariables().clear();

@@ -10,19 +10,23 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.SequenceAccess;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.session.state.Diagnostics;
+import io.blipdb.sql.routine.CompiledProgram;
+import io.blipdb.sql.routine.ProgramCaller;
+import io.blipdb.sql.session.state.ProgramScope;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.TypedValue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +37,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A session as the functions, variables and system tables of one statement see it. */
 record SessionView(Session session, ExecutionContext context, ExecutionControl control)
-        implements SessionAccess, SessionMetadata {
+        implements SessionAccess, SessionMetadata, ProgramCaller {
+    @Override
+    public @Nullable Object callFunction(
+            CompiledProgram function,
+            List<Expression> arguments,
+            @Nullable Object[] row,
+            @Nullable AccountName viewDefiner) {
+        List<TypedValue> values = new ArrayList<>(arguments.size());
+        for (Expression argument : arguments) {
+            values.add(new TypedValue(argument.type(), context.callStrictly(() -> argument.evaluate(row, context))));
+        }
+        return context.getPrograms().callFunction(function, values, viewDefiner, context);
+    }
+
+    @Override
+    public void fireTrigger(CompiledProgram trigger, @Nullable Object[] variables) {
+        context.getPrograms().fireTrigger(trigger, variables, context);
+    }
+
     @Override
     public TypedValue getUserVariable(String name) {
         return context.getState().getUserVariables().getValue(name);
@@ -48,10 +70,23 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public TypedValue getSystemVariable(VariableScope scope, String name) {
         SystemVariable variable = SystemVariable.forName(name);
         TypedValue stored = getVariables(scope == VariableScope.GLOBAL).getTypedValue(variable);
-        Diagnostics diagnostics = context.getState().getPreviousDiagnostics();
+        ProgramScope program =
+                scope == VariableScope.GLOBAL ? null : context.getState().findProgramScope();
         return switch (variable) {
-            case WARNING_COUNT -> new TypedValue(stored.type(), diagnostics.getTotalCount());
-            case ERROR_COUNT -> new TypedValue(stored.type(), diagnostics.getErrorCount());
+            case SQL_MODE ->
+                program == null
+                        ? stored
+                        : new TypedValue(
+                                stored.type(), program.settings().sqlMode().toString());
+            case COLLATION_CONNECTION ->
+                program == null
+                        ? stored
+                        : new TypedValue(
+                                stored.type(), program.settings().collation().getName());
+            case WARNING_COUNT ->
+                new TypedValue(stored.type(), context.getPreviousDiagnostics().totalCount());
+            case ERROR_COUNT ->
+                new TypedValue(stored.type(), context.getPreviousDiagnostics().errorCount());
             case TIMESTAMP ->
                 new TypedValue(stored.type(), Instant.EPOCH.until(context.getStatementTime(), ChronoUnit.MICROS) / 1e6);
             case GTID_EXECUTED, GTID_PURGED ->
@@ -66,7 +101,10 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public @Nullable String getDatabase() {
-        return context.getState().getDatabase();
+        ProgramScope program = context.getState().findProgramScope();
+        return program == null
+                ? context.getState().getDatabase()
+                : program.settings().database();
     }
 
     @Override
@@ -77,7 +115,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public String getCurrentUser() {
-        return session.getUserName() + "@" + getAccount().name().host();
+        return getAccount().name().user() + "@" + getAccount().name().host();
     }
 
     @Override
@@ -118,6 +156,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public boolean sleep(Duration duration) {
+        context.requireOwnStatement();
         // NOW() is read lazily, and must not depend on whether it stands before or after SLEEP().
         context.getStatementTime();
         Supplier<Long> wait = () -> context.isReplay() || control.sleep(duration) ? 1L : 0L;
@@ -167,6 +206,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     /** A moved session holds all its locks throughout its replay, where one that it acquired later has its recorded owner. */
     @Override
     public @Nullable Long findNamedLockOwner(String name) {
+        context.requireOwnStatement();
         control.requireWorkerThread();
         context.confirmLogin();
         long ownerId = requireNonNullElse(session.getUserLocks().findOwner(name), 0L);
@@ -244,7 +284,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public List<SessionMetadata.Diagnostic> getDiagnostics() {
-        return context.getState().getPreviousDiagnostics().getEntries();
+        return context.getPreviousDiagnostics().entries();
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.blipdb.sql.session.command.LockedDefinition;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.session.program.CallResult;
 import io.blipdb.sql.session.record.ResponseDigest;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionState;
@@ -154,6 +155,10 @@ final class StatementAttempt implements ResultSink {
     void discardEffects() {
         discardResult();
         state.getUserVariables().undoAssignments();
+        ProgramRunner programs = context.findPrograms();
+        if (programs != null) {
+            programs.restoreSettings();
+        }
         if (initialSettings != null) {
             state.getVariables().restoreSettings(initialSettings);
             state.invalidatePlanningSettings();
@@ -190,11 +195,14 @@ final class StatementAttempt implements ResultSink {
         long previousRowCount = state.getRowCount();
         state.setRowCount(getRowCount());
         try {
-            return client.prepareCommit(new PendingCommit(
-                    request.getPlan().hasResultSet() ? Response.RESULT_SET : Response.UPDATE,
-                    updateResult,
-                    request.hasNextStatement(),
-                    request.getEndOffset()));
+            PendingCommit commit = new PendingCommit(
+                            request.getPlan().hasResultSet() ? Response.RESULT_SET : Response.UPDATE,
+                            updateResult,
+                            false,
+                            0,
+                            context.findCallResult())
+                    .withContinuation(request.hasNextStatement(), request.getEndOffset());
+            return commit.isFinal() ? client.prepareCommit(commit) : ProcedureCall.pinForCommit(client);
         } finally {
             // If the commit fails, the next execution may read ROW_COUNT().
             state.setRowCount(previousRowCount);
@@ -212,6 +220,8 @@ final class StatementAttempt implements ResultSink {
             state.getDiagnostics().addError(error);
         } else if (request.getPlan().syntax() instanceof ShowStatement.ShowWarnings) {
             state.swapDiagnostics();
+        } else if (findCallError() != null) {
+            state.getDiagnostics().addError(findCallError());
         }
         state.setRowCount(error == null ? getRowCount() : -1);
         TransactionRecorder recorder = session.getRecorder();
@@ -253,7 +263,7 @@ final class StatementAttempt implements ResultSink {
         TransactionReplay replay = request.findReplay();
         if (replay == null) {
             session.getDigest(request).recordError();
-            session.runAfterLockRelease(state.getTransaction().getLockRelease(), () -> client.finishWithError(error));
+            session.runAfterLockRelease(state.getTransaction().getLockRelease(), () -> answerWithError(error));
         } else {
             replay.compareResponse(request, trace, cause);
         }
@@ -270,6 +280,10 @@ final class StatementAttempt implements ResultSink {
                         updateResult.affectedRowCount(),
                         sentRowCount,
                         state.getDiagnostics().getTotalCount());
+        CallResult call = context.findCallResult();
+        if (call != null && new CallReply(session, request, control).trySendResult(call, updateResult)) {
+            return;
+        }
         boolean hasMoreResults = request.hasNextStatement() && !context.isDisconnectRequested();
         if (request.getPlan().hasResultSet()) {
             client.finishResultSet(hasMoreResults);
@@ -278,12 +292,30 @@ final class StatementAttempt implements ResultSink {
         }
         if (context.isDisconnectRequested()) {
             client.disconnect();
-        } else if (hasMoreResults) {
-            CompletableFuture<?> writable =
-                    client.isOutputFull() ? client.flushOutput() : CompletableFuture.completedFuture(true);
-            writable.thenRun(
-                    () -> client.getEventLoop().execute(() -> session.startStatement(request.createNextRequest())));
+        } else {
+            session.continueRequest(request);
         }
+    }
+
+    /** Ends the request with {@code error}, unless the handlers of a procedure may take it. */
+    private void answerWithError(SqlException error) {
+        ProgramRunner programs = context.findPrograms();
+        CallSegment segment = programs != null ? programs.findSegment() : null;
+        if (segment == null || !new CallReply(session, request, control).tryPassToHandlers(error, segment)) {
+            client.finishWithError(error);
+        }
+    }
+
+    /** Returns whether the execution has needed its snapshot for no row. */
+    boolean hasReadOnlyMetadata() {
+        CallResult call = context.findCallResult();
+        return call != null ? !call.hasUsedData() : request.getPlan().readsOnlyMetadata();
+    }
+
+    /** Returns the error with which a procedure has ended. Its statement has succeeded, and keeps the earlier writes. */
+    private @Nullable SqlException findCallError() {
+        CallResult call = context.findCallResult();
+        return call != null ? call.error() : null;
     }
 
     @Override
@@ -396,12 +428,16 @@ final class StatementAttempt implements ResultSink {
                     updateResult.foundRowCount(),
                     updateResult.insertId(),
                     updateResult.information());
+            CallResult call = context.findCallResult();
+            if (call != null) {
+                call.addTo(digest);
+            }
         }
         return digest.finish();
     }
 
     private long getRowCount() {
-        return request.getPlan().hasResultSet()
+        return request.getPlan().hasResultSet() || findCallError() != null
                 ? -1
                 : client.countsFoundRows() ? updateResult.foundRowCount() : updateResult.affectedRowCount();
     }

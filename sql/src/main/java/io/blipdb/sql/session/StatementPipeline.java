@@ -254,7 +254,7 @@ final class StatementPipeline {
 
     private @Nullable CompletableFuture<?> commit() {
         Plan plan = request.getPlan();
-        if (position == StatementPosition.FIRST && plan.readsOnlyMetadata()) {
+        if (position == StatementPosition.FIRST && attempt.hasReadOnlyMetadata()) {
             // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
             transaction.undoFirstStatement();
         }
@@ -273,7 +273,9 @@ final class StatementPipeline {
     }
 
     private @Nullable CompletableFuture<?> restart() {
-        transaction.getTransaction().getStatementControl().restartStatement();
+        if (request.getPlan().usesTransaction()) {
+            transaction.getTransaction().getStatementControl().restartStatement();
+        }
         needsWorker = request.isLarge();
         return null;
     }

@@ -31,6 +31,7 @@ import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Values;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ final class StatementRequest {
     /** The statement as the client's character set reads it, if that differs from its part of {@link #text}. */
     private @Nullable String transcodedSql;
 
+    private List<String> boundVariableNames = List.of();
     private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount syntaxMemory;
     private @Nullable PlanReservation planReservation;
@@ -80,6 +82,10 @@ final class StatementRequest {
 
     static StatementRequest ofPrepared(PreparedStatement statement, @Nullable Object[] parameters) {
         return new StatementRequest(statement.getText(), 0, statement.bindParameters(parameters));
+    }
+
+    static StatementRequest ofSource(RequestText text, int offset, StatementSource source) {
+        return new StatementRequest(text, offset, source);
     }
 
     static StatementRequest ofReplay(RecordedStatement statement, TransactionReplay replay) {
@@ -136,6 +142,21 @@ final class StatementRequest {
 
     int getReplayCount() {
         return replay == null ? replayCount : replay.getReplayCount();
+    }
+
+    /** Returns null unless the statement is part of a CALL that takes several. */
+    @Nullable
+    CallStep findCallStep() {
+        return preparedSource instanceof CallStep step ? step : null;
+    }
+
+    /** Returns the variables that EXECUTE has bound to the placeholders, or an empty list for any other statement. */
+    List<String> getBoundVariableNames() {
+        return preparedSource instanceof CallStep step ? step.variableNames() : boundVariableNames;
+    }
+
+    RequestText getRequestText() {
+        return text;
     }
 
     int getOffset() {
@@ -362,10 +383,17 @@ final class StatementRequest {
 
     private StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
         PreparedStatement statement = session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
+        StatementSource bound = bindVariables(statement, execute, session);
+        namedSql = statement.getSql();
+        boundVariableNames = execute.variableNames();
+        return bound;
+    }
+
+    static StatementSource bindVariables(
+            PreparedStatement statement, SessionStatement.Execute execute, Session session) {
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
         }
-        namedSql = statement.getSql();
         return statement.bindVariables(execute.variableNames().stream()
                 .map(session.getState().getUserVariables()::getValue)
                 .toList());

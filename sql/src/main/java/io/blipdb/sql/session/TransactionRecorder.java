@@ -25,6 +25,10 @@ final class TransactionRecorder {
     private int transactionNumber;
     private boolean hasOnlyRead = true;
     private boolean hasRequestedNamedLock;
+
+    /** Whether the record has a part of a CALL, which only this node can replay. */
+    private boolean isLocal;
+
     private int exportedStatementCount;
     private long exportedSettingsVersion;
 
@@ -45,6 +49,7 @@ final class TransactionRecorder {
                         session.copySettings(), session.getState().copyStatus());
             }
         }
+        isLocal |= isActive && session.findCall() != null;
         return record != null;
     }
 
@@ -66,6 +71,7 @@ final class TransactionRecorder {
         isActive = false;
         hasOnlyRead = true;
         hasRequestedNamedLock = false;
+        isLocal = false;
         exportedStatementCount = 0;
     }
 
@@ -87,6 +93,11 @@ final class TransactionRecorder {
         if (isActive && (plan.changesData() || plan.hasLockingRead())) {
             hasOnlyRead = false;
         }
+    }
+
+    /** Keeps the open transaction from moving to another node. */
+    void preventExport() {
+        isLocal |= isActive;
     }
 
     void noteNamedLock() {
@@ -114,7 +125,7 @@ final class TransactionRecorder {
     /** Returns whether the open transaction, if there is one, can be executed again. */
     boolean isReplayable() {
         return isCurrent()
-                ? record != null
+                ? record != null && !isLocal
                 : !session.getState().getTransaction().hasSnapshot();
     }
 
@@ -123,7 +134,7 @@ final class TransactionRecorder {
     RecordAdditions takeAdditions() {
         long previousSettingsVersion = exportedSettingsVersion;
         markSettingsExported();
-        if (record == null || !isCurrent()) {
+        if (record == null || isLocal || !isCurrent()) {
             return isReplayable() ? null : NO_ADDITIONS;
         }
         boolean isFirst = exportedStatementCount == 0;
@@ -146,7 +157,9 @@ final class TransactionRecorder {
      */
     void rewind(TransactionRecord replayed) {
         int statementCount = exportedStatementCount;
+        boolean wasLocal = isLocal;
         clear();
+        isLocal = wasLocal;
         session.restoreSettings(replayed.getStartSettings());
         session.getState().restoreStatus(replayed.getStartStatus());
         exportedStatementCount = statementCount;

@@ -66,8 +66,8 @@ class MariaDbDialectTest {
             CREATE TABLE t (id INT) `ENCRYPTED`=YES                                   | ENCRYPTED
             CREATE TABLE t (a TEXT, FULLTEXT KEY (a))                                 | FULLTEXT
             CREATE SPATIAL INDEX k ON t (a)                                           | SPATIAL
-            CREATE OR REPLACE DEFINER = root PROCEDURE p() SELECT 1                   | PROCEDURE
-            CREATE OR REPLACE TRIGGER g AFTER INSERT ON t FOR EACH ROW DO 1           | TRIGGER
+            CREATE OR REPLACE DEFINER = root PROCEDURE p() FOR i IN 1..3 DO DO 1 | FOR
+            CREATE OR REPLACE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1 | EVENT
             CREATE EVENT e ON SCHEDULE EVERY 1 MINUTE DO DO 1                         | EVENT
             CREATE VIEW v AS SELECT NEXTVAL(s)                                        | sequence
             """)

@@ -38,7 +38,7 @@ class SessionDependentAnswersTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE t (flags SET('a', '', 'b')); INSERT INTO t VALUES (2)",
-                "CREATE PROCEDURE list_shows() BEGIN SELECT 1; END",
+                "CREATE EVENT list_shows ON SCHEDULE EVERY 1 DAY DO BEGIN SELECT 1; END",
                 "SELECT 'b' REGEXP '[[a-c]--[b]]'",
                 "SELECT 'ßßßßß' REGEXP '^ssssssssss$'",
                 "SELECT 'ßss' REGEXP '(ß)\\\\1'",

@@ -28,8 +28,11 @@ class MigrationCheckTest {
             CREATE TABLE article (body TEXT, FULLTEXT KEY (body));
             CREATE VIEW z_inner AS SELECT id FROM plain;
             CREATE VIEW a_outer AS SELECT id FROM z_inner;
-            CREATE PROCEDURE release_holds() DO 1;
-            CREATE TRIGGER audit BEFORE INSERT ON legacy FOR EACH ROW SET NEW.id = 1;
+            CREATE PROCEDURE release_holds() DO BENCHMARK(1, 1);
+            CREATE TRIGGER shift BEFORE INSERT ON plain FOR EACH ROW SET NEW.id = NEW.id + 1;
+            SET sql_mode = 'ANSI_QUOTES';
+            CREATE FUNCTION "twice"("x" INT) RETURNS INT DETERMINISTIC RETURN 2 * "x";
+            CREATE TRIGGER audit BEFORE INSERT ON legacy FOR EACH ROW SAVEPOINT a;
             CREATE EVENT nightly ON SCHEDULE EVERY 1 DAY DO DO 1;
             CREATE USER support IDENTIFIED BY 'secret';
             SET GLOBAL sql_mode = 'HIGH_NOT_PRECEDENCE', GLOBAL group_concat_max_len = 5000""";
@@ -54,7 +57,7 @@ class MigrationCheckTest {
                     .as("%s", findings)
                     .containsExactlyInAnyOrder(
                             "FAILS table `shop`.`article`",
-                            "FAILS procedure `shop`.`release_holds`",
+                            "DIFFERS procedure `shop`.`release_holds`",
                             "FAILS trigger `shop`.`audit`",
                             "FAILS event `shop`.`nightly`",
                             "FAILS account `support`@`%`",

@@ -226,7 +226,7 @@ class SourceReplicationTest {
         assertSameRows("SELECT * FROM shop.t ORDER BY id");
 
         assertStopsAt("SET binlog_format = STATEMENT; DELETE FROM shop.t WHERE id = 5", "binlog_format = ROW");
-        assertStopsAt("CREATE TRIGGER shop.g BEFORE DELETE ON shop.t FOR EACH ROW SET @a = 'text'", "TRIGGER");
+        assertStopsAt("CREATE EVENT shop.g ON SCHEDULE EVERY 1 DAY DISABLE DO SET @a = 'text'", "EVENT");
         assertStopsAt(
                 "XA START 'x'; INSERT INTO shop.t VALUES (9, 9); XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'", "XA");
         executeSql(node, "DELETE FROM shop.t WHERE id = 1");

@@ -21,6 +21,7 @@ import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Routine;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.table.Identifiers;
@@ -208,6 +209,20 @@ public final class CatalogEditor {
     public void removeView(QualifiedName name) {
         views.remove(name);
         removeRecord(CatalogKeys.encodeViewKey(name));
+    }
+
+    public void putRoutine(Routine routine) {
+        putRecord(CatalogKeys.encodeRoutineKey(routine.kind(), routine.name()), routine);
+    }
+
+    /** Also revokes the privileges on {@code routine}. */
+    public void removeRoutine(Routine routine) {
+        removeRecord(CatalogKeys.encodeRoutineKey(routine.kind(), routine.name()));
+        for (Account holder : getAccounts().getAll()) {
+            if (!holder.getGrantedPrivileges(routine.getPrivilegeScope()).isEmpty()) {
+                putAccount(holder.withPrivileges(routine.getPrivilegeScope(), Set.of()));
+            }
+        }
     }
 
     public @Nullable Account findAccount(AccountName name) {

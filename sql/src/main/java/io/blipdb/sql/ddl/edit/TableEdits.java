@@ -122,6 +122,7 @@ public final class TableEdits {
 
     public void renameTable(Table table, QualifiedName newName) {
         editor.checkAvailableName(newName);
+        checkTriggersStay(table, newName);
         QualifiedName oldName = table.getQualifiedName();
         List<ForeignKeyLink> adoptedLinks = listChildLinks(newName, table);
         UnaryOperator<ForeignKey> redirect =
@@ -133,6 +134,13 @@ public final class TableEdits {
         editor.removeTable(oldName);
         storeTable(editor.buildTable(draft, table));
         adoptedLinks.forEach(ForeignKeyLink::checkCollations);
+    }
+
+    /** The body of a trigger names tables relative to its database. */
+    public static void checkTriggersStay(Table table, QualifiedName newName) {
+        if (!table.getDefinition().triggers().isEmpty() && !newName.database().equals(table.getDatabaseName())) {
+            throw new SqlException(ErrorCode.TRG_IN_WRONG_SCHEMA);
+        }
     }
 
     /** Drops the tables and cancels their pending changes. With {@code foreignKeyChecks}, no child may remain. */

@@ -194,7 +194,8 @@ public final class TableDraft {
                 source == null || !OutdatedValues.awaitsMigration(source)
                         ? RulesVersion.CURRENT
                         : source.getDefinition().rulesVersion(),
-                declaredStorage));
+                declaredStorage,
+                source == null ? List.of() : source.getDefinition().triggers()));
         table.getChecks().stream()
                 .filter(CheckConstraint::isDeclared)
                 .map(CheckConstraint::name)

@@ -30,7 +30,7 @@ public record DeleteStatement(
         boolean ignore,
         ReturningClause returning)
         implements ExecutableStatement {
-    public record Target(TargetSlots source, TableWriter writer) {}
+    public record Target(TargetSlots source, TableWriter writer, RowTriggers triggers) {}
 
     /** What the statement does at a selected row that one of its cascades has deleted. */
     public enum CascadedRowAction {
@@ -50,7 +50,7 @@ public record DeleteStatement(
     private static final long BUFFERED_KEY_BYTES = 80;
 
     private record Deletion(
-            TableWriter writer, byte[] key, @Nullable StoredRow row) {}
+            Target target, byte[] key, @Nullable StoredRow row) {}
 
     @Override
     public Kind getKind() {
@@ -84,11 +84,11 @@ public record DeleteStatement(
         while (!deletions.isEmpty()) {
             int cascadedCount = 0;
             for (Deletion deletion : deletions) {
-                TableWriter writer = deletion.writer();
+                Target target = deletion.target();
                 StoredRow row = readCurrentRow(deletion, context);
                 if (row == null) {
                     cascadedCount++;
-                } else if (context.tryWrite(() -> writer.deleteRow(row, context))) {
+                } else if (target.triggers().deleteRow(target.writer(), row, context)) {
                     deletedCount++;
                     returning.addRow(row.values(), rows.frameSize(), statement, sink);
                 } else {
@@ -110,8 +110,11 @@ public record DeleteStatement(
     }
 
     private @Nullable StoredRow readCurrentRow(Deletion deletion, WriteContext context) {
-        TableWriter writer = deletion.writer();
-        if (targets.size() > 1 || writer.cascadesToItself()) {
+        TableWriter writer = deletion.target().writer();
+        if (targets.size() > 1
+                || !deletion.target().triggers().isEmpty()
+                || context.getStatement().hasRunPrograms()
+                || writer.cascadesToItself()) {
             // A cascade of this statement may have changed or deleted the row since it was read.
             return writer.lockRow(deletion.key(), context);
         }
@@ -140,7 +143,7 @@ public record DeleteStatement(
                             ? null
                             : target.source().bufferRow(frame, context);
                     context.getMemoryAccount().reserve(BUFFERED_KEY_BYTES + key.length);
-                    deletions.add(new Deletion(target.writer(), key, row));
+                    deletions.add(new Deletion(target, key, row));
                 }
             }
             return true;

@@ -11,6 +11,7 @@ import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
+import io.blipdb.sql.parser.tree.TriggerEvent;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +51,10 @@ final class InsertExecution {
         for (long rowNumber = 1; rowNumber <= rows.rowCount(); rowNumber++) {
             statement.countExaminedRow();
             context.startRow(rows.origin(), rowNumber);
-            context.tryWrite(() -> insertNextRow(rows));
+            @Nullable
+            Object[] row =
+                    plan.triggers().hasTrigger(TriggerEvent.BEFORE_INSERT) ? buildTriggeredRow(rows) : buildRow(rows);
+            context.tryWrite(() -> insertRow(row, rows));
         }
         if (ids != null) {
             ids.publishValues();
@@ -72,11 +76,33 @@ final class InsertExecution {
                         Math.ceilDiv(rowCount, MAX_ID_BLOCK_SIZE) * MAX_ID_BLOCK_SIZE);
     }
 
-    private void insertNextRow(InsertSource.Rows rows) {
+    private @Nullable Object[] buildRow(InsertSource.Rows rows) {
         @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
         if (context.getRowNumber() == 1) {
             plan.defaults().reportMissingDefaults(context.getStatement());
         }
+        return row;
+    }
+
+    /** The effects of the triggers stay even if IGNORE then skips the row. */
+    private @Nullable Object[] buildTriggeredRow(InsertSource.Rows rows) {
+        context.setDefersNullChecks(true);
+        @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
+        plan.defaults().clearMissingDefaults(row);
+        AutoIncrementColumn idColumn = plan.autoIncrement();
+        boolean lacksId = idColumn != null && row[idColumn.position()] == null;
+        writer.getRules().prepareForTriggers(row, context);
+        plan.triggers().fireTriggers(TriggerEvent.BEFORE_INSERT, null, row, context);
+        if (lacksId && Long.valueOf(0).equals(row[requireNonNull(idColumn).position()])) {
+            // Under NO_AUTO_VALUE_ON_ZERO, the 0 that stands for the missing id would be stored.
+            row[idColumn.position()] = null;
+        }
+        plan.defaults().restoreMissingDefaults(row, context);
+        writer.getRules().checkNullability(row, context);
+        return row;
+    }
+
+    private void insertRow(@Nullable Object[] row, InsertSource.Rows rows) {
         writer.getRules().completeRow(row, context);
         long generatedId = ids == null ? 0 : ids.fillRow(row, countIds(rows.rowCount()) - context.getRowNumber() + 1);
         RowUpdate update = plan.duplicateUpdate();
@@ -106,20 +132,24 @@ final class InsertExecution {
         insertedCount++;
         firstGeneratedId = firstGeneratedId == 0 ? generatedId : firstGeneratedId;
         recordId(row);
+        plan.triggers().fireTriggers(TriggerEvent.AFTER_INSERT, null, row, context);
         plan.returning().addRow(row, plan.frameSize(), context.getStatement(), sink);
     }
 
     /**
      * Returns true if {@code row} took the place of {@code existing}, and false if that was only deleted. Like MySQL,
-     * it updates in place if no other unique index can conflict and no foreign key would notice a deletion.
+     * it updates in place if no other unique index can conflict and no foreign key or trigger would notice a deletion.
      */
     private boolean replaceDuplicate(KeyConflict conflict, StoredRow existing, @Nullable Object[] row) {
         writer.getRules().checkReplaceable(existing.values(), context);
         List<Index> indexes = writer.getTable().getIndexes();
         int nextIndex = indexes.indexOf(conflict.index().getIndex()) + 1;
+        RowTriggers triggers = plan.triggers();
         if (writer.isReferenced()
+                || triggers.hasTrigger(TriggerEvent.BEFORE_DELETE)
+                || triggers.hasTrigger(TriggerEvent.AFTER_DELETE)
                 || (nextIndex < indexes.size() && indexes.get(nextIndex).unique())) {
-            writer.deleteRow(existing, context);
+            var _ = triggers.deleteRow(writer, existing, context);
             deletedCount++;
             return false;
         }

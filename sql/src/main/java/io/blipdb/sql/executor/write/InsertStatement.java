@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A planned INSERT, REPLACE or LOAD DATA. */
 public record InsertStatement(
         TableWriter writer,
+        RowTriggers triggers,
         InsertSource source,
         RowDefaults defaults,
         @Nullable AutoIncrementColumn autoIncrement,

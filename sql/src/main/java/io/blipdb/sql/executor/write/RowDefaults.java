@@ -35,6 +35,20 @@ public final class RowDefaults {
         }
     }
 
+    /** Makes the omitted columns without a default NULL, as BEFORE triggers see them. */
+    void clearMissingDefaults(@Nullable Object[] row) {
+        columnsWithoutDefault.forEach(column -> row[column.getPosition()] = null);
+    }
+
+    /** Like {@link #reportMissingDefaults}, for those of {@code row} that no trigger has filled. They get their implicit defaults. */
+    void restoreMissingDefaults(@Nullable Object[] row, WriteContext context) {
+        for (ColumnWriter column : columnsWithoutDefault) {
+            if (row[column.getPosition()] == null) {
+                row[column.getPosition()] = column.computeDefault(row, context);
+            }
+        }
+    }
+
     /** Returns the next row of {@code reader}, with its defaults. */
     @Nullable
     Object[] buildRow(InsertSource.RowReader reader, WriteContext context) {

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A planned UPDATE. It computes all new rows before it writes one, so that neither the scan nor a subquery sees the
  * statement's own changes.
+ *
+ * @param assignsWhileWriting whether it only finds the rows first, so that stored programs see the earlier ones written
  */
-public record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, boolean ignore)
+public record UpdateStatement(
+        PlannedRows rows, List<Target> targets, boolean joined, boolean ignore, boolean assignsWhileWriting)
         implements ExecutableStatement {
     /** A table that the SET clause changes; {@code autoIncrement} is null unless that column is assigned. */
     public record Target(
@@ -41,6 +44,7 @@ public record UpdateStatement(PlannedRows rows, List<Target> targets, boolean jo
         }
     }
 
+    /** With {@code assignsWhileWriting}, {@code newRow} is first the frame from which the row is computed. */
     private record RowChange(
             Target target, StoredRow oldRow, @Nullable Object[] newRow) {}
 
@@ -87,9 +91,13 @@ public record UpdateStatement(PlannedRows rows, List<Target> targets, boolean jo
                     StoredRow oldRow = target.source().bufferRow(frame, context.getStatement());
                     // A join keeps an outer row in the frame while it reads inner ones, so assignments must not
                     // overwrite it.
-                    @Nullable Object[] assignedFrame = joined ? frame.clone() : frame;
-                    changes.add(
-                            new RowChange(target, oldRow, target.update().evaluateRow(oldRow, assignedFrame, context)));
+                    @Nullable Object[] assignedFrame = joined || assignsWhileWriting ? frame.clone() : frame;
+                    changes.add(new RowChange(
+                            target,
+                            oldRow,
+                            assignsWhileWriting
+                                    ? assignedFrame
+                                    : target.update().evaluateRow(oldRow, assignedFrame, context)));
                 }
             }
             return true;
@@ -108,7 +116,12 @@ public record UpdateStatement(PlannedRows rows, List<Target> targets, boolean jo
                 continue;
             }
             context.startRow(RowOrigin.UPDATE, index + 1L);
-            RowChange change = targets.size() > 1 ? refreshChange(collected, context) : collected;
+            RowChange change = assignsWhileWriting
+                    ? new RowChange(
+                            target,
+                            collected.oldRow(),
+                            target.update().evaluateRow(collected.oldRow(), collected.newRow(), context))
+                    : targets.size() > 1 ? refreshChange(collected, context) : collected;
             if (target.update().writeRow(change.oldRow(), change.newRow(), context)) {
                 changedCount++;
                 if (ids != null) {

@@ -57,11 +57,16 @@ public sealed interface AccountStatement extends Statement {
 
     record RenameUser(List<UserRename> renames) implements AccountStatement {}
 
-    /** {@code *.*} if {@code global}. Otherwise a null database is the default one, and a null table is {@code *}. */
+    /** {@code *.*} if {@code global}. Otherwise a null database is the default one, and a null table is {@code *}. With {@code routineKind}, {@code table} names a routine. */
     record PrivilegeLevel(
             boolean global,
             @Nullable String database,
-            @Nullable String table) {}
+            @Nullable String table,
+            @Nullable ProgramKind routineKind) {
+        public PrivilegeLevel(boolean global, @Nullable String database, @Nullable String table) {
+            this(global, database, table, null);
+        }
+    }
 
     /** Each privilege is unvalidated upper-case words such as CREATE VIEW or GRANT OPTION; ALL PRIVILEGES is ALL, and SELECT on columns is USAGE. As in MariaDB, it may also set the passwords and options of its accounts. */
     record Grant(

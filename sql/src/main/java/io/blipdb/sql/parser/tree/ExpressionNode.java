@@ -29,6 +29,9 @@ public sealed interface ExpressionNode {
 
     record UserVariable(String name) implements ExpressionNode {}
 
+    /** A variable or parameter of a stored program, or a column of a trigger's OLD or NEW row. */
+    record LocalVariable(int slot) implements ExpressionNode {}
+
     /** {@code @name := value}. */
     record UserVariableAssignment(String name, ExpressionNode value) implements ExpressionNode {}
 
@@ -105,6 +108,9 @@ public sealed interface ExpressionNode {
      * </ul>
      */
     record FunctionCall(String name, List<ExpressionNode> arguments) implements ExpressionNode {}
+
+    /** A call of a stored function that names its database. Any other one is a {@link FunctionCall}. */
+    record QualifiedCall(TableName name, List<ExpressionNode> arguments) implements ExpressionNode {}
 
     /** An aggregate; {@code COUNT(*)} has no arguments. Only GROUP_CONCAT has {@code orderBy} and {@code separator}. */
     record AggregateCall(

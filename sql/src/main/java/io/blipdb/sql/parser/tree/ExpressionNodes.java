@@ -64,6 +64,7 @@ public final class ExpressionNodes {
             case Literal _,
                     IntroducedLiteral _,
                     Parameter _,
+                    ExpressionNode.LocalVariable _,
                     ColumnReference _,
                     UserVariable _,
                     SystemVariable _,
@@ -92,6 +93,7 @@ public final class ExpressionNodes {
             case Extract extract -> List.of(extract.operand());
             case TimestampDifference difference -> List.of(difference.start(), difference.end());
             case FunctionCall call -> call.arguments();
+            case ExpressionNode.QualifiedCall call -> call.arguments();
             case AggregateCall call -> appendSortKeys(call.arguments().stream(), call.orderBy());
             case WindowCall call ->
                 appendSortKeys(

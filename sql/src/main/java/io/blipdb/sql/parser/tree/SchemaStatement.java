@@ -91,6 +91,8 @@ public sealed interface SchemaStatement extends Statement {
 
     record DropView(List<TableName> names, boolean ifExists) implements SchemaStatement {}
 
+    record DefineProgram(ProgramDefinition definition) implements SchemaStatement {}
+
     enum MaintenanceOperation {
         ANALYZE,
         CHECK,

@@ -46,15 +46,8 @@ public sealed interface SessionStatement extends Statement {
 
     record UnlockTables() implements SessionStatement {}
 
-    enum ProgramKind {
-        PROCEDURE,
-        FUNCTION,
-        TRIGGER,
-        EVENT
-    }
-
-    /** No stored program can exist, so dropping one only commits. Dumps and migrations do that unconditionally. */
-    record DropProgram(ProgramKind kind, boolean ifExists, TableName name) implements SessionStatement {}
+    /** No event can exist, so dropping one only commits. Dumps and migrations do that unconditionally. */
+    record DropEvent(boolean ifExists, TableName name) implements SessionStatement {}
 
     enum FlushTarget {
         PRIVILEGES,

@@ -65,6 +65,8 @@ public sealed interface ShowStatement extends Statement {
 
     record ShowCreateView(TableName name) implements ShowStatement {}
 
+    record ShowCreateProgram(ProgramKind kind, TableName name) implements ShowStatement {}
+
     record ShowGrants(@Nullable UserName user) implements ShowStatement {}
 
     /** SHOW WARNINGS or ERRORS, or their {@code COUNT(*)} form; {@code rowCount} is the maximum long without LIMIT. */

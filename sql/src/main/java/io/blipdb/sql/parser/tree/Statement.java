@@ -16,6 +16,10 @@ public sealed interface Statement
                 ShowStatement,
                 ReplicaStatement,
                 Statement.ApplyRows,
+                Statement.Call,
+                Statement.Compound,
+                Statement.ProgramQuery,
+                Statement.ResumeCall,
                 SessionStatement {
     /** {@code SELECT ... INTO @a, @b}. */
     record SelectInto(Query query, List<String> variableNames) implements Statement {}
@@ -27,4 +31,15 @@ public sealed interface Statement
 
     /** Row events of a source's binary log. No SQL text parses to it. */
     record ApplyRows(List<RowEvent> events) implements Statement {}
+
+    record Call(TableName name, List<ExpressionNode> arguments) implements Statement {}
+
+    /** SIGNAL, RESIGNAL or GET DIAGNOSTICS from a client, as a program of its own. */
+    record Compound(ProgramBody body) implements Statement {}
+
+    /** A query whose rows a stored program takes. If it {@code isStrict}, invalid data is an error in a strict SQL mode. */
+    record ProgramQuery(Query query, boolean setsFoundRows, boolean isStrict) implements Statement {}
+
+    /** The next part of a CALL that takes several statements. No SQL text parses to it. */
+    record ResumeCall(boolean usesTransaction) implements Statement {}
 }

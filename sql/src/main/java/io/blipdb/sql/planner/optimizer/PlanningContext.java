@@ -1,16 +1,24 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Routine;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.write.table.WriterPlanningContext;
 import io.blipdb.sql.expression.BindingContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.routine.StoredFunctionCall;
 import io.blipdb.sql.type.CharacterSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,8 +27,28 @@ import org.jspecify.annotations.Nullable;
 /** What the planning of one statement depends on. The session provides one per planned statement. */
 public interface PlanningContext extends BindingContext, WriterPlanningContext {
 
+    @Override
     @Nullable
     String getDefaultDatabase();
+
+    @Override
+    default @Nullable Expression bindStoredFunction(
+            TableName name, List<Expression> arguments, @Nullable AccountName definer) {
+        QualifiedName resolved = new NameResolver(getDefaultDatabase()).resolveTable(name);
+        if (definer == null && !FunctionRegistry.isUnimplemented(name.name())) {
+            // An account without the privilege must not learn whether the function exists.
+            requirePrivilege(new RequiredPrivilege(
+                    Privilege.EXECUTE, Routine.getPrivilegeScope(ProgramKind.FUNCTION, resolved)));
+        }
+        Routine routine = getCatalog().findRoutine(ProgramKind.FUNCTION, resolved);
+        if (routine == null) {
+            return null;
+        }
+        StoredFunctionCall call = StoredFunctionCall.bindCall(routine, arguments, definer, getCatalog());
+        recordDescriptorRead(CatalogKeys.encodeRoutineKey(ProgramKind.FUNCTION, resolved));
+        recordProgramUse(call.function());
+        return call;
+    }
 
     /** Returns {@code character_set_database}. A plan that asks for it must not be cached. */
     default CharacterSet getDatabaseCharacterSet() {

@@ -153,6 +153,15 @@ class BlockScope implements Scope {
                 : definingView.definer();
     }
 
+    @Override
+    public final @Nullable String findViewDatabase() {
+        return definingView != null
+                ? definingView.defaultDatabase()
+                : environment.views().isEmpty()
+                        ? null
+                        : environment.views().getLast().defaultDatabase();
+    }
+
     final Collation getLiteralCollation() {
         Collation stored = definingView == null ? null : definingView.collation();
         return stored == null ? getState().getContext().getConnectionCollation() : stored;

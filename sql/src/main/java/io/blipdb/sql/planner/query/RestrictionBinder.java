@@ -61,6 +61,7 @@ final class RestrictionBinder {
             if (operand instanceof ExpressionNode.ColumnReference
                     || operand instanceof ExpressionNode.Literal
                     || operand instanceof ExpressionNode.Parameter
+                    || operand instanceof ExpressionNode.LocalVariable
                     || new IndexedExpressions(scope).findColumn(operand) == null) {
                 continue;
             }

@@ -51,8 +51,8 @@ import org.jspecify.annotations.Nullable;
 /** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
 final class TableBinder {
 
-    private static final Set<ErrorCode> INVALID_VIEW_CAUSES =
-            Set.of(ErrorCode.NO_SUCH_TABLE, ErrorCode.BAD_DB_ERROR, ErrorCode.BAD_FIELD_ERROR);
+    private static final Set<ErrorCode> INVALID_VIEW_CAUSES = Set.of(
+            ErrorCode.NO_SUCH_TABLE, ErrorCode.BAD_DB_ERROR, ErrorCode.BAD_FIELD_ERROR, ErrorCode.SP_DOES_NOT_EXIST);
 
     private final BlockScope scope;
     private final PlanningState state;

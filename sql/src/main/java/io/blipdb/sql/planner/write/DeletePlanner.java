@@ -13,6 +13,7 @@ import io.blipdb.sql.executor.write.DeleteStatement;
 import io.blipdb.sql.executor.write.DeleteStatement.CascadedRowAction;
 import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.executor.write.ReturningClause;
+import io.blipdb.sql.executor.write.RowTriggers;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
@@ -38,7 +39,10 @@ final class DeletePlanner {
         List<Target> targets = sources.stream()
                 .map(source -> {
                     TableWriter writer = TargetTables.markTarget(source, Privilege.DELETE, planner, context);
-                    return new Target(TargetTables.getSlots(source), writer);
+                    return new Target(
+                            TargetTables.getSlots(source),
+                            writer,
+                            RowTriggers.planTriggers(writer.getTable(), List.of("DELETE"), context));
                 })
                 .toList();
         ReturningClause returning = TargetTables.bindReturning(delete.returning(), sources.getFirst(), planner);

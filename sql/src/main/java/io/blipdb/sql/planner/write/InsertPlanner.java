@@ -15,6 +15,7 @@ import io.blipdb.sql.executor.write.InsertSource;
 import io.blipdb.sql.executor.write.InsertStatement;
 import io.blipdb.sql.executor.write.ReturningClause;
 import io.blipdb.sql.executor.write.RowDefaults;
+import io.blipdb.sql.executor.write.RowTriggers;
 import io.blipdb.sql.executor.write.RowUpdate;
 import io.blipdb.sql.executor.write.ValuesSource;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
@@ -111,7 +112,7 @@ final class InsertPlanner {
         }
         planner.requirePrivilege(Privilege.UPDATE, target);
         extendScope(scope);
-        return new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate()));
+        return new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate()), context);
     }
 
     /** Gives {@code scope} the first chance to bind each node of later assignments. */
@@ -160,8 +161,13 @@ final class InsertPlanner {
             planner.requirePrivilege(Privilege.DELETE, target);
         }
         UpdatableView view = target.getView();
+        RowTriggers triggers = RowTriggers.planTriggers(
+                table,
+                duplicateHandling == DuplicateHandling.REPLACE ? List.of("INSERT", "DELETE") : List.of("INSERT"),
+                context);
         return new InsertStatement(
                 writer,
+                triggers,
                 source,
                 new RowDefaults(writer.getRules().getColumns(), listedColumns),
                 AutoIncrementColumn.find(table),

@@ -17,6 +17,9 @@ import io.blipdb.sql.executor.write.delta.DeltaDetector;
 import io.blipdb.sql.executor.write.delta.DeltaTemplate;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.parser.tree.TriggerEvent;
 import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
 import io.blipdb.sql.parser.tree.WriteStatement.Update;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
@@ -57,8 +60,19 @@ final class UpdatePlanner {
                 && selectsRowsFirst(update, targets.getFirst(), planner)) {
             rows = planner.materializeRows(rows);
         }
-        UpdateStatement statement = new UpdateStatement(rows, List.copyOf(targets), joined, update.ignore());
-        return joined || planner.getTables().getFirst().getView() != null
+        UpdateStatement statement = new UpdateStatement(
+                rows,
+                List.copyOf(targets),
+                joined,
+                update.ignore(),
+                !joined
+                        && context.usesPrograms()
+                        && update.assignments().stream()
+                                .noneMatch(assignment ->
+                                        ExpressionNodes.containsMatch(assignment.value(), UpdatePlanner::isSubquery)));
+        return joined
+                        || context.usesPrograms()
+                        || planner.getTables().getFirst().getView() != null
                 ? statement
                 : addDeltaForm(statement, update, context);
     }
@@ -75,6 +89,13 @@ final class UpdatePlanner {
                                 planner.restrictsIndex(planner.getTables().getFirst(), index))
                         .limit(1)
                         .anyMatch(target::assignsKey);
+    }
+
+    private static boolean isSubquery(ExpressionNode node) {
+        return node instanceof ExpressionNode.ScalarSubquery
+                || node instanceof ExpressionNode.Exists
+                || node instanceof ExpressionNode.InSubquery
+                || node instanceof ExpressionNode.QuantifiedComparison;
     }
 
     /** Rows are found again by primary key, so another alias would miss those whose key {@code target} changes. */
@@ -108,10 +129,13 @@ final class UpdatePlanner {
                 isFirstTable ? source.getOffset() : Assignments.NOT_VISIBLE);
         boolean assignsAutoIncrement =
                 columns.stream().anyMatch(column -> column.getColumn().isAutoIncrement());
+        var update = new RowUpdate(writer, bound, context);
         return new Target(
                 TargetTables.getSlots(source),
-                new RowUpdate(writer, bound),
-                assignsAutoIncrement ? AutoIncrementColumn.find(writer.getTable()) : null);
+                update,
+                assignsAutoIncrement || update.triggers().hasTrigger(TriggerEvent.BEFORE_UPDATE)
+                        ? AutoIncrementColumn.find(writer.getTable())
+                        : null);
     }
 
     private static ExecutableStatement addDeltaForm(UpdateStatement statement, Update update, PlanningContext context) {

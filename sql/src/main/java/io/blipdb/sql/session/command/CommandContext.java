@@ -9,6 +9,7 @@ import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.GlobalVariables;
+import io.blipdb.sql.type.TypedValue;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,12 @@ public interface CommandContext extends StatementContext {
 
     /** Plans {@code statement} and executes it in the current transaction. */
     void executeWrite(WriteStatement statement, ResultSink sink);
+
+    /** Runs the procedure of {@code call} with {@code arguments}, as far as one statement can. */
+    void startCall(CallCommand call, List<TypedValue> arguments, ResultSink sink);
+
+    /** Runs the next part of the CALL that the statement belongs to. */
+    void resumeCall(ResultSink sink);
 
     /** Returns the session's account as stored, with its inactive roles too. */
     Account getStoredAccount();

@@ -3,12 +3,15 @@ package io.blipdb.sql.session.command;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.ProgramDefinition;
+import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
 import io.blipdb.sql.parser.tree.SchemaStatement.TableRename;
@@ -57,6 +60,15 @@ public record LockedDefinition(SchemaStatement statement, ExecutableStatement pl
             case SchemaStatement.DropTable _, SchemaStatement.DropSequence _ ->
                 listDroppedNames().forEach(name -> checkTable(name, true, locks));
             case SchemaStatement.RenameTable _ -> checkRenames(locks);
+            case SchemaStatement.DefineProgram(ProgramDefinition.CreateTrigger create) ->
+                checkTable(create.table(), true, locks);
+            case SchemaStatement.DefineProgram(ProgramDefinition.DropProgram drop)
+            when drop.kind() == ProgramKind.TRIGGER -> {
+                Table table = catalog.findTriggerTable(names.resolveTable(drop.name()));
+                if (table != null) {
+                    locks.checkDefinitionUse(new TableUse(table.getQualifiedName(), true));
+                }
+            }
             default -> throw new SqlException(ErrorCode.LOCK_OR_ACTIVE_TRANSACTION);
         }
     }

@@ -65,7 +65,7 @@ public final class SessionCommandPlanner {
             case Kill kill -> planKill(kill, planning);
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);
             case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);
-            case SessionStatement.DropProgram drop -> planDropProgram(drop, planning);
+            case SessionStatement.DropEvent drop -> planDropEvent(drop, planning);
             case SessionStatement.FlushWithReadLock _ -> TableLockCommands.planGlobalReadLock(planning);
             case Flush _ -> planFlush(planning);
             case Prepare prepare -> planPrepare(prepare, planning);
@@ -109,14 +109,10 @@ public final class SessionCommandPlanner {
         return SessionCommand.afterCommit(_ -> {});
     }
 
-    private static SessionCommand planDropProgram(SessionStatement.DropProgram drop, PlanningContext planning) {
+    private static SessionCommand planDropEvent(SessionStatement.DropEvent drop, PlanningContext planning) {
         QualifiedName name = new NameResolver(planning.getDefaultDatabase()).resolveTable(drop.name());
         return SessionCommand.afterCommit(context -> {
-            SqlException error = switch (drop.kind()) {
-                case PROCEDURE, FUNCTION -> new SqlException(ErrorCode.SP_DOES_NOT_EXIST, drop.kind(), name);
-                case TRIGGER -> new SqlException(ErrorCode.TRG_DOES_NOT_EXIST);
-                case EVENT -> new SqlException(ErrorCode.EVENT_DOES_NOT_EXIST, name.name());
-            };
+            SqlException error = new SqlException(ErrorCode.EVENT_DOES_NOT_EXIST, name.name());
             if (!drop.ifExists()) {
                 throw error;
             }

@@ -26,6 +26,7 @@ import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SessionStatement.TableLock;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.routine.ProgramEffects;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.state.SessionTransaction;
@@ -38,6 +39,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** LOCK TABLES, FLUSH TABLES WITH READ LOCK and UNLOCK TABLES. */
 final class TableLockCommands {
@@ -58,7 +60,8 @@ final class TableLockCommands {
                 .flatMap(lock ->
                         authorizeBaseTables(lock, planning).stream().map(table -> new TableUse(table, lock.write())))
                 .toList();
-        List<TableUse> allUses = addRelatedTables(uses, planning.getCatalog());
+        List<TableUse> allUses =
+                addRelatedTables(addTriggeredTables(uses, planning.getCatalog()), planning.getCatalog());
         return SessionCommand.afterCommit(context -> acquireLocks(allUses, context));
     }
 
@@ -72,6 +75,18 @@ final class TableLockCommands {
                 throw new SqlException(ErrorCode.NONUNIQ_TABLE, alias);
             }
         }
+    }
+
+    /** As in MySQL, a WRITE lock also locks the tables that its table's triggers use. */
+    private static List<TableUse> addTriggeredTables(List<TableUse> namedUses, Catalog catalog) {
+        var effects = new ProgramEffects(catalog);
+        namedUses.stream()
+                .filter(TableUse::exclusive)
+                .forEach(use -> effects.addTriggers(catalog.getTable(use.table())));
+        return Stream.concat(
+                        namedUses.stream(),
+                        effects.getUsedTables().stream().map(table -> new TableUse(table, effects.mayWrite(table))))
+                .toList();
     }
 
     /** As in MySQL, a WRITE lock also locks the tables that its cascades write, and for reading those that it checks. */

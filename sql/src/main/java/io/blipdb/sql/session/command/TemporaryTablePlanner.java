@@ -16,6 +16,7 @@ import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.RowSink;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.ProgramDefinition;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
@@ -47,6 +48,10 @@ public final class TemporaryTablePlanner {
             when drop.temporary() || drop.names().stream().anyMatch(this::isTemporary) -> planDrop(drop);
             case SchemaStatement.TruncateTable(TableName name) when isTemporary(name) -> planTruncate(getTable(name));
             case SchemaStatement.AlterTable alter when isTemporary(alter.name()) -> planAlter(alter);
+            case SchemaStatement.DefineProgram(ProgramDefinition.CreateTrigger create)
+            when planning.getDefaultDatabase() != null && isTemporary(create.table()) ->
+                throw new SqlException(
+                        ErrorCode.TRG_ON_VIEW_OR_TEMP_TABLE, create.table().name());
             default -> planPermanentDefinition(statement);
         };
     }

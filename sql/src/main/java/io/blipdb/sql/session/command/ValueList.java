@@ -6,8 +6,6 @@ import io.blipdb.sql.executor.RowSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
-import io.blipdb.sql.parser.tree.QueryBody;
-import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.TypedValue;
@@ -17,18 +15,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The expressions of a session command, planned as a one-row SELECT so that they may contain subqueries. */
-record ValueList(ExecutableStatement query) {
+public record ValueList(ExecutableStatement query) {
     static ValueList planQuery(Query query, PlanningContext planning) {
         return new ValueList(QueryPlanner.planQuery(query, planning));
     }
 
     static ValueList planExpressions(List<ExpressionNode> expressions, PlanningContext planning) {
-        List<SelectItem> items = expressions.stream()
-                .<SelectItem>map(expression -> new SelectItem.SingleColumn(expression, null, ""))
-                .toList();
-        QueryBody select = new QueryBody.Select(
-                false, false, false, 0, items, List.of(), null, List.of(), false, null, List.of(), List.of());
-        return planQuery(new Query(null, select, List.of(), null), planning);
+        return planQuery(Query.ofValues(expressions), planning);
     }
 
     /** Returns a number or null unchanged, and any other value as text. */

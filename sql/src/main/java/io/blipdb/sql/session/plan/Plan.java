@@ -98,20 +98,20 @@ public record Plan(
         return getKind() == ExecutableStatement.Kind.READ || getKind() == ExecutableStatement.Kind.WRITE;
     }
 
-    /** Returns whether the statement only returns rows. As a transaction of its own, it need not record its plain reads. */
+    /** Returns whether the statement is a SELECT that calls no function which may write. */
     public boolean isQuery() {
-        return syntax instanceof Query;
+        return syntax instanceof Query && kind != ExecutableStatement.Kind.WRITE;
     }
 
     /** Returns whether the commit of the statement, as a transaction of its own, can replace its read barrier. */
     public boolean canSpeculate() {
-        return syntax instanceof WriteStatement && !executable.needsReadBarrier();
+        return (syntax instanceof WriteStatement || (isCall() && usesTransaction())) && !executable.needsReadBarrier();
     }
 
     /** Returns how long the statement may run, or 0 without a limit. */
     public long getTimeoutMillis(long maxExecutionMillis) {
         long timeoutMillis = timeoutHintMillis > 0 ? timeoutHintMillis : maxExecutionMillis;
-        return timeoutMillis > 0 && isQuery() ? timeoutMillis : 0;
+        return timeoutMillis > 0 && syntax instanceof Query ? timeoutMillis : 0;
     }
 
     /** Returns whether the statement is expected to request row locks, which can replace its read barrier. */
@@ -144,10 +144,18 @@ public record Plan(
 
     /** Returns whether the statement changes data or locks it for writing, which read-only modes refuse. */
     public boolean needsWriteAccess() {
+        if (isCall()) {
+            // Each statement of the procedure is checked by itself.
+            return false;
+        }
         return changesData()
                 || ((hasLockingRead || !usesTransaction())
                         && !(syntax instanceof Statement.Explain)
                         && tableUses.stream().anyMatch(TableUse::exclusive));
+    }
+
+    public boolean isCall() {
+        return syntax instanceof Statement.Call || syntax instanceof Statement.ResumeCall;
     }
 
     public boolean isDefinition() {

@@ -104,9 +104,28 @@ public final class PlanCache {
 
     /** Plans a statement that has no text, for one execution with {@code parameters}. */
     public Plan createUncachedPlan(Statement syntax, @Nullable Object[] parameters, PlanRequest request) {
+        return createUncachedPlan(
+                syntax,
+                ParameterTypes.inferTypes(
+                        parameters,
+                        _ -> SqlType.NULL,
+                        request.state().getPlanningSettings().collation()),
+                request);
+    }
+
+    public Plan createUncachedPlan(Statement syntax, List<SqlType> parameterTypes, PlanRequest request) {
+        return createUncachedPlan(
+                () -> syntax, NESTED_TOKEN_COUNT, request.state().getPlanningSettings(), parameterTypes, request);
+    }
+
+    /** Returns the plan of a statement of a stored program. {@code planKey} identifies both it and {@code variableTypes}. */
+    public Plan getEmbeddedPlan(String planKey, Statement syntax, List<SqlType> variableTypes, PlanRequest request) {
         PlanningSettings settings = request.state().getPlanningSettings();
-        List<SqlType> types = ParameterTypes.inferTypes(parameters, _ -> SqlType.NULL, settings.collation());
-        return createUncachedPlan(() -> syntax, NESTED_TOKEN_COUNT, settings, types, request);
+        return getPlan(
+                new Key(planKey, settings, List.of()),
+                request,
+                () -> createUncachedPlan(
+                        () -> syntax, SyntaxSize.estimateTokenCount(planKey), settings, variableTypes, request));
     }
 
     Plan createUncachedPlan(

@@ -22,6 +22,8 @@ import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.routine.CompiledProgram;
+import io.blipdb.sql.routine.ProgramEffects;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -62,6 +64,7 @@ final class SessionPlanningContext implements PlanningContext {
     private boolean hasSkippingRead;
     private boolean usesOnlyBaseTables = true;
     private boolean dependsOnVariables;
+    private @Nullable ProgramEffects programEffects;
 
     SessionPlanningContext(
             TransactionManager transactionManager,
@@ -96,12 +99,37 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     boolean hasLockingRead() {
-        return hasLockingRead;
+        return hasLockingRead || (programEffects != null && programEffects.hasLockingRead());
+    }
+
+    @Nullable
+    ProgramEffects findProgramEffects() {
+        return programEffects;
+    }
+
+    PlanningSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public void recordProgramUse(CompiledProgram program) {
+        if (programEffects == null) {
+            programEffects = new ProgramEffects(getCatalog());
+        }
+        programEffects.addProgram(program);
+        usesOnlyBaseTables = false;
+    }
+
+    @Override
+    public boolean usesPrograms() {
+        return programEffects != null;
     }
 
     /** See {@link Plan#needsLatestCommits}. IGNORE answers a missing parent with a warning. */
     boolean needsLatestCommits(Statement syntax) {
         return hasSkippingRead
+                || syntax instanceof Statement.ResumeCall
+                || (programEffects != null && programEffects.needsLatestCommits())
                 || switch (syntax) {
                     case WriteStatement.Insert insert ->
                         insert.duplicateHandling() == DuplicateHandling.IGNORE || readTableCount > 0;
@@ -120,7 +148,7 @@ final class SessionPlanningContext implements PlanningContext {
         return List.copyOf(tableUses);
     }
 
-    /** Returns null for a statement on a view or a system table. */
+    /** Returns null for a statement on a view or a system table, or with a stored program. */
     @Nullable
     PlanDependencies getDependencies() {
         return usesOnlyBaseTables ? new PlanDependencies(List.copyOf(tableNames), getCatalog()) : null;

@@ -19,6 +19,7 @@ import io.blipdb.sql.executor.write.RowEventStatement;
 import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.ProgramBody;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.ReplicaStatement;
@@ -30,6 +31,7 @@ import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.write.WritePlanner;
+import io.blipdb.sql.session.command.CallCommand;
 import io.blipdb.sql.session.command.SessionCommandPlanner;
 import io.blipdb.sql.session.command.SystemSchemaRestore;
 import io.blipdb.sql.session.command.TemporaryTablePlanner;
@@ -103,7 +105,8 @@ public final class StatementPlanner {
         new ParsePhaseChecks(settings.sqlMode().isStrict(), !ignoresDefinition(syntax, context)).checkStatement(syntax);
         ExecutableStatement executable;
         try {
-            executable = createExecutableOrDenyAccess(syntax, context, request);
+            executable = ProgramUsingStatement.of(
+                    createExecutableOrDenyAccess(syntax, context, request), syntax, context.findProgramEffects());
         } catch (SqlException error) {
             throw ImplicitCommitException.classifyError(error, syntax);
         }
@@ -126,7 +129,9 @@ public final class StatementPlanner {
                 settings.sqlMode().isStrict()
                         && (isDefinition
                                 || syntax instanceof SchemaStatement
-                                || executable.getKind() == ExecutableStatement.Kind.WRITE),
+                                || syntax instanceof WriteStatement
+                                || syntax instanceof Statement.ApplyRows
+                                || (syntax instanceof Statement.ProgramQuery query && query.isStrict())),
                 syntax instanceof Query query && query.getFirstBlock() instanceof QueryBody.Select select
                         ? select.timeoutMillis()
                         : 0,
@@ -134,7 +139,9 @@ public final class StatementPlanner {
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
                 new WorkHistory(),
                 new PlanReservation(MemoryAccount.STATEMENT_POOL, memory.estimatePlanBytes()),
-                syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
+                syntax instanceof Query || syntax instanceof WriteStatement || syntax instanceof Statement.ProgramQuery
+                        ? context.getDependencies()
+                        : null);
     }
 
     /** Returns whether {@code syntax} may succeed without a use of its columns and options. */
@@ -184,7 +191,7 @@ public final class StatementPlanner {
         return ThreadLocalRandom.current().nextLong(MAX_PLAN_LIFETIME_NANOS / 2, MAX_PLAN_LIFETIME_NANOS);
     }
 
-    private ExecutableStatement createExecutable(Statement syntax, PlanningContext context) {
+    private ExecutableStatement createExecutable(Statement syntax, SessionPlanningContext context) {
         if (SystemSchemaRestore.replacesStatement(syntax, context.getDefaultDatabase())) {
             return SystemSchemaRestore.COMMAND;
         }
@@ -201,6 +208,13 @@ public final class StatementPlanner {
             case AccountStatement account -> catalogService.plan(account, context);
             case ReplicaStatement replica -> binaryLogProvider.planReplicaStatement(replica, context);
             case Statement.ApplyRows apply -> new RowEventStatement(apply.events(), context);
+            case Statement.Call call -> CallCommand.planCall(call, context);
+            case Statement.Compound(ProgramBody body) -> CallCommand.planCompound(body, context.getSettings(), context);
+            case Statement.ResumeCall resumption -> CallCommand.planResumption(resumption);
+            case Statement.ProgramQuery query ->
+                query.setsFoundRows()
+                        ? QueryPlanner.planCountedQuery(query.query(), context)
+                        : QueryPlanner.planQuery(query.query(), context);
             case ShowStatement show -> ShowPlanner.plan(show, context);
             case SessionStatement command -> SessionCommandPlanner.planCommand(command, context);
         };

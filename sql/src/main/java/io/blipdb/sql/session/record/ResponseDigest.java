@@ -84,7 +84,7 @@ public final class ResponseDigest {
 
     public void addError(SqlException error) {
         buffer.writeByte(Part.ERROR.ordinal());
-        buffer.writeLong(error.getCode().getNumber(), Integer.BYTES);
+        buffer.writeLong(error.getNumber(), Integer.BYTES);
         addValue(Strings.nullToEmpty(error.getMessage()));
     }
 

@@ -1,7 +1,10 @@
 package io.blipdb.sql.session.state;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import io.blipdb.program.Condition;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata.Diagnostic;
 import io.blipdb.sql.session.variable.SessionMemory;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The notes, warnings and error of one statement. All are counted, and the first {@code max_error_count} are kept. */
 public final class Diagnostics {
-    private static final long MAX_RETAINED_COUNT = (Long) SystemVariable.MAX_ERROR_COUNT.getDefaultValue();
+    public static final long MAX_RETAINED_COUNT = (Long) SystemVariable.MAX_ERROR_COUNT.getDefaultValue();
 
     /** The length of MySQL's message buffer. A message can quote a value of any size. */
     private static final int MAX_MESSAGE_LENGTH = 512;
@@ -36,8 +39,19 @@ public final class Diagnostics {
     }
 
     public void addError(SqlException error) {
+        if (error instanceof ProgramException) {
+            addCondition(ProgramException.toCondition(error));
+            return;
+        }
         errorCount++;
         addEntry("Error", error.getCode(), Strings.nullToEmpty(error.getMessage()));
+    }
+
+    public void addCondition(Condition condition) {
+        errorCount += condition.level() == Condition.Level.ERROR ? 1 : 0;
+        if (tryCountEntry(condition.message())) {
+            entries.add(Diagnostic.ofCondition(condition, truncateMessage(condition.message())));
+        }
     }
 
     public List<Diagnostic> getEntries() {
@@ -77,9 +91,18 @@ public final class Diagnostics {
     }
 
     private void addEntry(String level, ErrorCode code, String message) {
-        int length = Math.min(message.length(), MAX_MESSAGE_LENGTH);
-        if (totalCount++ < MAX_RETAINED_COUNT && memory.tryAddUsage(ENTRY_OVERHEAD_BYTES + 2L * length)) {
-            entries.add(new Diagnostic(level, code.getNumber(), message.substring(0, length)));
+        if (tryCountEntry(message)) {
+            entries.add(new Diagnostic(level, code.getNumber(), truncateMessage(message)));
         }
+    }
+
+    /** Returns whether the entry is also kept. */
+    private boolean tryCountEntry(String message) {
+        return totalCount++ < MAX_RETAINED_COUNT
+                && memory.tryAddUsage(ENTRY_OVERHEAD_BYTES + 2L * Math.min(message.length(), MAX_MESSAGE_LENGTH));
+    }
+
+    public static String truncateMessage(String message) {
+        return Ascii.truncate(message, MAX_MESSAGE_LENGTH, "");
     }
 }

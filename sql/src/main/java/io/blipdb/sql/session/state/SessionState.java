@@ -4,6 +4,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.session.temporary.TemporaryTables;
+import io.blipdb.sql.session.variable.SqlMode;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.UserVariables;
@@ -26,6 +27,7 @@ public final class SessionState {
     private long rowCount = -1;
     private long foundRowCount;
     private @Nullable Transaction tableLockSnapshot;
+    private @Nullable ProgramScope programScope;
 
     /** {@code changeListener} runs with each change of a setting, a user variable, the database or the temporary tables. */
     public SessionState(
@@ -76,7 +78,23 @@ public final class SessionState {
         if (planningSettings == null) {
             planningSettings = PlanningSettings.of(database, variables, temporaryTables.getSchema());
         }
-        return planningSettings;
+        return programScope == null ? planningSettings : programScope.overrideSettings(planningSettings);
+    }
+
+    /** Returns null outside the statements of stored programs. */
+    public @Nullable ProgramScope findProgramScope() {
+        return programScope;
+    }
+
+    public void setProgramScope(@Nullable ProgramScope scope) {
+        programScope = scope;
+    }
+
+    /** Returns the SQL mode of the current statement, which is that of its stored program if it has one. */
+    public SqlMode getSqlMode() {
+        return programScope == null
+                ? variables.getStatementSettings().sqlMode()
+                : programScope.settings().sqlMode();
     }
 
     /** Must follow a change of {@code sql_mode}, {@code time_zone} or the connection's collation. */

@@ -61,6 +61,7 @@ public final class SessionTransaction {
     private boolean isLockSnapshot;
 
     private boolean isCommitRequested;
+    private boolean isAutocommitForced;
     private boolean keepsNextCharacteristics;
     private int number;
 
@@ -101,6 +102,11 @@ public final class SessionTransaction {
     /** Returns a number that changes whenever a transaction ends. */
     public int getNumber() {
         return number;
+    }
+
+    /** Returns whether BEGIN has started the transaction. */
+    public boolean isExplicit() {
+        return isExplicit;
     }
 
     public boolean isAborted() {
@@ -223,7 +229,12 @@ public final class SessionTransaction {
 
     /** Returns whether the transaction ends with the current statement. */
     public boolean isAutocommitted() {
-        return !isExplicit && variables.isAutocommitEnabled();
+        return !isExplicit && (variables.isAutocommitEnabled() || isAutocommitForced);
+    }
+
+    /** Makes statements commit although {@code autocommit} is off, for a part of a CALL that contains its whole transactions. */
+    public void setAutocommitForced(boolean isForced) {
+        isAutocommitForced = isForced;
     }
 
     public TransactionCharacteristics getCharacteristics() {

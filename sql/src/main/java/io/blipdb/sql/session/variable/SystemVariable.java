@@ -131,6 +131,7 @@ public enum SystemVariable {
     MAX_LENGTH_FOR_SORT_DATA(BOTH, ofInteger(4096)),
     MAX_SEEKS_FOR_KEY(BOTH, ofInteger(Long.MAX_VALUE)),
     MAX_SORT_LENGTH(BOTH, ofInteger(1024)),
+    MAX_SP_RECURSION_DEPTH(BOTH, ofInteger(0, 0, 255)),
     NET_BUFFER_LENGTH(GLOBAL, ofInteger(16_384)),
     OPTIMIZER_PRUNE_LEVEL(BOTH, ofInteger(1, 0, 1)),
     OPTIMIZER_SEARCH_DEPTH(BOTH, ofInteger(62)),

@@ -95,8 +95,15 @@ public final class ColumnWriter {
 
     /** Returns the value to store. NULL for the AUTO_INCREMENT column of a new row is left for its generator. */
     public @Nullable Object convertValue(@Nullable Object value, SqlType type, WriteContext context) {
-        Object stored = assigner.assign(value, type, context.getRowNumber(), context.getStatement());
-        if (stored != null || column.nullable() || (column.isAutoIncrement() && context.isInserting())) {
+        return checkNullability(assigner.assign(value, type, context.getRowNumber(), context.getStatement()), context);
+    }
+
+    /** Returns {@code stored}, or its substitute if it is an invalid NULL. */
+    public @Nullable Object checkNullability(@Nullable Object stored, WriteContext context) {
+        if (stored != null
+                || column.nullable()
+                || context.defersNullChecks()
+                || (column.isAutoIncrement() && context.isInserting())) {
             return stored;
         }
         context.reportNull(column.name());
@@ -114,7 +121,7 @@ public final class ColumnWriter {
     }
 
     /** An AUTO_INCREMENT value that has not been generated is 0. */
-    private @Nullable Object replacePendingId(@Nullable Object value) {
+    public @Nullable Object replacePendingId(@Nullable Object value) {
         return value == null && column.isAutoIncrement() && !column.nullable()
                 ? Values.getImplicitDefault(column.type())
                 : value;

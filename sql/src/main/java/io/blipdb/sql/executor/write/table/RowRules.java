@@ -174,6 +174,31 @@ public final class RowRules {
         }
     }
 
+    /** Gives {@code row} the values that BEFORE triggers see. NULL checks must be deferred. */
+    public void prepareForTriggers(@Nullable Object[] row, WriteContext context) {
+        for (ColumnWriter column : columns) {
+            int position = column.getPosition();
+            row[position] = column.getColumn().isGenerated()
+                    ? column.computeDefault(row, context)
+                    : context.isInserting() ? column.replacePendingId(row[position]) : row[position];
+        }
+    }
+
+    /** Undoes what {@link #prepareForTriggers} and the triggers have done to the generated columns of {@code newRow}. */
+    public void restoreGeneratedValues(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        generatedColumns.forEach(column -> newRow[column.getPosition()] = oldRow[column.getPosition()]);
+    }
+
+    /** Makes the deferred NULL checks, except those of the generated columns, which {@link #completeRow} computes again. */
+    public void checkNullability(@Nullable Object[] row, WriteContext context) {
+        context.setDefersNullChecks(false);
+        for (ColumnWriter column : columns) {
+            if (!column.getColumn().isGenerated()) {
+                row[column.getPosition()] = column.checkNullability(row[column.getPosition()], context);
+            }
+        }
+    }
+
     /** Verifies that the table's partition definitions admit {@code row}, which has its AUTO_INCREMENT value. */
     public void checkPartition(@Nullable Object[] row, WriteContext context) {
         if (partitionCheck != null) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -34,6 +35,7 @@ public final class WriteContext {
     private final boolean ignore;
     private RowOrigin origin = RowOrigin.UPDATE;
     private long rowNumber = 1;
+    private boolean defersNullChecks;
 
     public WriteContext(StatementContext statement, boolean ignore) {
         this.statement = statement;
@@ -57,6 +59,15 @@ public final class WriteContext {
         rowNumber = newRowNumber;
     }
 
+    /** While this is set, a NOT NULL column takes NULL, which a BEFORE trigger may still replace. */
+    public void setDefersNullChecks(boolean defers) {
+        defersNullChecks = defers;
+    }
+
+    boolean defersNullChecks() {
+        return defersNullChecks;
+    }
+
     public long getRowNumber() {
         return rowNumber;
     }
@@ -72,7 +83,9 @@ public final class WriteContext {
             write.run();
             return true;
         } catch (SqlException violation) {
-            if (savepoint == null || !CONSTRAINT_VIOLATIONS.contains(violation.getCode())) {
+            if (savepoint == null
+                    || violation instanceof ProgramException
+                    || !CONSTRAINT_VIOLATIONS.contains(violation.getCode())) {
                 throw violation;
             }
             getTransaction().rollbackTo(savepoint);

@@ -1,0 +1,345 @@
+package io.blipdb.program;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One invocation of a {@link Program}. It never executes SQL itself: its caller alternates between {@link #advance} and
+ * {@link #completeRequest}, on any thread and with any wait in between, and may go back to a {@link #copy}.
+ */
+public final class Interpreter<S> {
+    private record OpenCursor(List<?> rows, int position) {}
+
+    /** A handler whose body is running, with the diagnostics area that GET STACKED DIAGNOSTICS reads. */
+    private record ActiveHandler(
+            Handler handler, Condition condition, List<Condition> conditions, long rowCount, int resumeIndex) {}
+
+    private final Program<S> program;
+    private final @Nullable OpenCursor[] cursors;
+    private ImmutableList<ActiveHandler> activeHandlers = ImmutableList.of();
+    private ImmutableList<Optional<String>> operands = ImmutableList.of();
+    private List<Condition> conditions;
+    private long rowCount;
+    private int index;
+    private boolean hasReturned;
+    private @Nullable Condition error;
+
+    /** Starts {@code program} with {@code conditions} and {@code rowCount} in its diagnostics area. */
+    public Interpreter(Program<S> program, List<Condition> conditions, long rowCount) {
+        this.program = program;
+        this.cursors = new OpenCursor[program.getCursorCount()];
+        this.conditions = conditions;
+        this.rowCount = rowCount;
+    }
+
+    public Interpreter<S> copy() {
+        Interpreter<S> copy = new Interpreter<>(program, conditions, rowCount);
+        System.arraycopy(cursors, 0, copy.cursors, 0, cursors.length);
+        copy.activeHandlers = activeHandlers;
+        copy.operands = operands;
+        copy.index = index;
+        copy.hasReturned = hasReturned;
+        copy.error = error;
+        return copy;
+    }
+
+    public boolean isFinished() {
+        return index == program.getLength();
+    }
+
+    /** Returns the value of ROW_COUNT(). */
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    public boolean hasReturned() {
+        return hasReturned;
+    }
+
+    /** Returns the error that has ended the program because no handler applied. */
+    public @Nullable Condition findError() {
+        return error;
+    }
+
+    /** Passes on everything that the rest of the invocation depends on, as numbers, text and the values of cursors. */
+    public void describeState(Consumer<@Nullable Object> consumer) {
+        consumer.accept((long) index);
+        consumer.accept(rowCount);
+        for (OpenCursor cursor : cursors) {
+            consumer.accept(cursor == null ? -1L : (long) cursor.rows().size() - cursor.position());
+            if (cursor != null) {
+                cursor.rows()
+                        .subList(cursor.position(), cursor.rows().size())
+                        .forEach(row -> ((List<?>) row).forEach(consumer));
+            }
+        }
+        operands.forEach(operand -> consumer.accept(operand.orElse(null)));
+        activeHandlers.forEach(active -> consumer.accept((long) active.resumeIndex()));
+        Stream.concat(conditions.stream(), activeHandlers.stream().flatMap(active -> active.conditions().stream()))
+                .forEach(condition -> consumer.accept(condition.number() + condition.message()));
+    }
+
+    /** Returns the current diagnostics area. */
+    public List<Condition> getConditions() {
+        return conditions;
+    }
+
+    /**
+     * Executes the current instruction and returns null, unless it needs SQL. It then returns that request and changes
+     * nothing. One instruction for each call lets the caller interrupt any loop.
+     */
+    public @Nullable Request<S> advance() {
+        switch (program.getInstruction(index)) {
+            case Instruction.Execute<S>(S statement) -> {
+                return new Request<>(statement, List.of());
+            }
+            case Instruction.Return<S>(S statement) -> {
+                return new Request<>(statement, List.of());
+            }
+            case Instruction.Branch<S> branch -> {
+                return new Request<>(branch.selector(), List.of());
+            }
+            case Instruction.PushOperand<S> push -> {
+                return new Request<>(push.expression(), List.of());
+            }
+            case Instruction.OpenCursor<S> open -> {
+                return cursors[open.cursorIndex()] == null
+                        ? new Request<>(open.query(), List.of())
+                        : raiseError(ProgramError.CURSOR_ALREADY_OPEN);
+            }
+            case Instruction.FetchRow<S> fetch -> {
+                return requestFetch(fetch);
+            }
+            case Instruction.ReadStatementItems<S> read -> {
+                return requestStatementItems(read);
+            }
+            case Instruction.ReadConditionItems<S> read -> {
+                return requestConditionItems(read);
+            }
+            case Instruction.Jump<S>(Label target) -> index = target.getIndex();
+            case Instruction.Fail<S>(ProgramError failure) -> raiseError(failure);
+            case Instruction.ResetCursor<S>(int cursorIndex) -> {
+                cursors[cursorIndex] = null;
+                index++;
+            }
+            case Instruction.CloseCursor<S>(int cursorIndex) -> closeCursor(cursorIndex);
+            case Instruction.EndHandler<S> _ -> endHandler();
+            case Instruction.Signal<S> signal -> raiseSignal(signal);
+        }
+        return null;
+    }
+
+    /** Continues after the request that {@link #advance} has returned. */
+    public void completeRequest(Outcome outcome) {
+        Instruction<S> instruction = program.getInstruction(index);
+        int nextIndex = index + 1;
+        if (instruction instanceof Instruction.FetchRow<S> fetch) {
+            // The row is consumed even if its values cannot be assigned.
+            skipRow(fetch.cursorIndex());
+        }
+        if (outcome.error() != null) {
+            operands = ImmutableList.of();
+            rowCount = outcome.rowCount();
+            raiseConditions(
+                    outcome.conditions(),
+                    outcome.error(),
+                    switch (instruction) {
+                        case Instruction.Branch<S> branch -> branch.end().getIndex();
+                        case Instruction.PushOperand<S> push -> push.end().getIndex();
+                        default -> nextIndex;
+                    });
+            return;
+        }
+        List<?> values = outcome.values();
+        switch (instruction) {
+            case Instruction.PushOperand<S> _ -> {
+                operands =
+                        append(operands, values.isEmpty() ? Optional.empty() : Optional.of((String) values.getFirst()));
+                index++;
+                return;
+            }
+            case Instruction.ReadStatementItems<S> _, Instruction.ReadConditionItems<S> _ -> {
+                operands = ImmutableList.of();
+                index++;
+                return;
+            }
+            case Instruction.Branch<S> branch -> {
+                // As in MySQL, a handler for a warning of the condition continues after the whole statement.
+                if (activateWarningHandler(outcome.conditions(), branch.end().getIndex())) {
+                    return;
+                }
+                nextIndex = branch.targets().get((Integer) values.getFirst()).getIndex();
+            }
+            case Instruction.Return<S> _ -> {
+                hasReturned = true;
+                nextIndex = program.getLength();
+            }
+            case Instruction.OpenCursor<S> open -> cursors[open.cursorIndex()] = new OpenCursor(values, 0);
+
+            default -> {}
+        }
+        rowCount = outcome.rowCount();
+        raiseConditions(outcome.conditions(), null, nextIndex);
+    }
+
+    private @Nullable Request<S> requestFetch(Instruction.FetchRow<S> fetch) {
+        OpenCursor cursor = cursors[fetch.cursorIndex()];
+        if (cursor == null) {
+            return raiseError(ProgramError.CURSOR_NOT_OPEN);
+        }
+        if (cursor.position() == cursor.rows().size()) {
+            return raiseError(ProgramError.NO_DATA);
+        }
+        List<?> row = (List<?>) cursor.rows().get(cursor.position());
+        return row.size() == fetch.targetCount()
+                ? new Request<>(fetch.store(), row)
+                : raiseError(ProgramError.WRONG_FETCH_COUNT);
+    }
+
+    private void skipRow(int cursorIndex) {
+        OpenCursor cursor = requireNonNull(cursors[cursorIndex]);
+        cursors[cursorIndex] = new OpenCursor(cursor.rows(), cursor.position() + 1);
+    }
+
+    private void closeCursor(int cursorIndex) {
+        if (cursors[cursorIndex] == null) {
+            raiseError(ProgramError.CURSOR_NOT_OPEN);
+        } else {
+            cursors[cursorIndex] = null;
+            raiseConditions(List.of(), null, index + 1);
+        }
+    }
+
+    private @Nullable Request<S> requestStatementItems(Instruction.ReadStatementItems<S> read) {
+        if (read.isStacked() && activeHandlers.isEmpty()) {
+            return raiseError(ProgramError.STACKED_WITHOUT_HANDLER);
+        }
+        long conditionCount = getArea(read.isStacked()).size();
+        long areaRowCount = read.isStacked() ? activeHandlers.getLast().rowCount() : rowCount;
+        return new Request<>(
+                read.store(),
+                read.countsConditions().stream()
+                        .map(isNumber -> isNumber ? conditionCount : areaRowCount)
+                        .toList());
+    }
+
+    /** An invalid position is added to the diagnostics area, but does not fail the statement. */
+    private @Nullable Request<S> requestConditionItems(Instruction.ReadConditionItems<S> read) {
+        if (read.isStacked() && activeHandlers.isEmpty()) {
+            return raiseError(ProgramError.STACKED_WITHOUT_HANDLER);
+        }
+        List<Condition> area = getArea(read.isStacked());
+        long position = operands.getFirst().map(Signals::parseNumber).orElse(0L);
+        if (position < 1 || position > area.size()) {
+            operands = ImmutableList.of();
+            conditions = append(conditions, ProgramError.INVALID_CONDITION_INDEX.createCondition());
+            index++;
+            return null;
+        }
+        return new Request<>(
+                read.store(),
+                read.items().stream().map(area.get((int) position - 1)::getItem).toList());
+    }
+
+    private List<Condition> getArea(boolean isStacked) {
+        return isStacked ? activeHandlers.getLast().conditions() : conditions;
+    }
+
+    private void raiseSignal(Instruction.Signal<S> signal) {
+        if (signal.isResignal() && activeHandlers.isEmpty()) {
+            raiseError(ProgramError.RESIGNAL_WITHOUT_HANDLER);
+            return;
+        }
+        ActiveHandler active = signal.isResignal() ? activeHandlers.getLast() : null;
+        Condition condition = Signals.createCondition(signal, active == null ? null : active.condition(), operands);
+        operands = ImmutableList.of();
+        List<Condition> area = new ArrayList<>(active == null ? List.of() : active.conditions());
+        if (active != null && signal.sqlState() == null) {
+            area.remove(active.condition());
+        }
+        // The copies count as raised by the handler, so they outlast it.
+        area.replaceAll(Condition::copy);
+        area.add(condition.copy());
+        condition = area.getLast();
+        boolean isError = condition.level() == Condition.Level.ERROR;
+        rowCount = isError ? -1 : 0;
+        raiseConditions(area, isError ? condition : null, index + 1);
+    }
+
+    /** Always returns null, as the result of {@link #advance}. */
+    private @Nullable Request<S> raiseError(ProgramError failure) {
+        Condition condition = failure.createCondition();
+        operands = ImmutableList.of();
+        rowCount = -1;
+        raiseConditions(List.of(condition), condition, index + 1);
+        return null;
+    }
+
+    /** Replaces the diagnostics area, and continues in a handler, at {@code nextIndex}, or not at all. */
+    private void raiseConditions(List<Condition> raised, @Nullable Condition raisedError, int nextIndex) {
+        conditions = raised;
+        if (raisedError == null) {
+            if (hasReturned || !activateWarningHandler(raised, nextIndex)) {
+                index = nextIndex;
+            }
+        } else if (!activateHandler(raisedError, raised, nextIndex)) {
+            error = raisedError;
+            index = program.getLength();
+        }
+    }
+
+    /** As in MySQL, the last of several warnings that has a handler decides. */
+    private boolean activateWarningHandler(List<Condition> raised, int resumeIndex) {
+        for (int position = raised.size() - 1; position >= 0; position--) {
+            Condition condition = raised.get(position);
+            if (condition.level() != Condition.Level.ERROR && activateHandler(condition, raised, resumeIndex)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean activateHandler(Condition condition, List<Condition> raised, int resumeIndex) {
+        Handler handler = program.getHandlerScope(index).findHandler(condition);
+        if (handler == null) {
+            return false;
+        }
+        conditions = raised;
+        activeHandlers = append(activeHandlers, new ActiveHandler(handler, condition, raised, rowCount, resumeIndex));
+        index = handler.body().getIndex();
+        return true;
+    }
+
+    /** The handled conditions leave the diagnostics area. EXIT also ends the handlers that were active in its block. */
+    private void endHandler() {
+        ActiveHandler ended = activeHandlers.getLast();
+        Handler handler = ended.handler();
+        int remainingCount = activeHandlers.size() - 1;
+        while (handler.exitsBlock()
+                && remainingCount > 0
+                && activeHandlers.get(remainingCount - 1).handler().isWithinBlockOf(handler)) {
+            remainingCount--;
+        }
+        activeHandlers = activeHandlers.subList(0, remainingCount);
+        conditions = conditions.stream()
+                .filter(condition -> ended.conditions().stream().noneMatch(handled -> isSame(handled, condition)))
+                .toList();
+        index = handler.exitsBlock() ? handler.blockEnd().getIndex() : ended.resumeIndex();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The handler's own statements can raise an equal condition.
+    private static boolean isSame(Condition first, Condition second) {
+        return first == second;
+    }
+
+    private static <T> ImmutableList<T> append(List<T> list, T element) {
+        return ImmutableList.<T>builder().addAll(list).add(element).build();
+    }
+}

@@ -1,0 +1,117 @@
+package io.blipdb.sql.session.program;
+
+import com.google.common.collect.ImmutableMap;
+import io.blipdb.program.Interpreter;
+import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.EmbeddedStatement;
+import io.blipdb.sql.routine.CompiledProgram;
+import io.blipdb.sql.session.command.CallCommand;
+import io.blipdb.sql.session.state.ProgramScope;
+import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One invocation of a stored program: its variables, its position, and the settings and account that it runs with. */
+public final class Frame {
+    private final CompiledProgram program;
+    private final List<CallCommand.Output> outputs;
+    private final @Nullable Object[] variables;
+    private final Interpreter<EmbeddedStatement> interpreter;
+
+    /** The size of the latest rows of each cursor, by the index of its query. */
+    private ImmutableMap<Integer, Long> cursorBytes = ImmutableMap.of();
+
+    private ProgramScope scope;
+    private long sizeBytes;
+
+    public Frame(
+            CompiledProgram program,
+            List<CallCommand.Output> outputs,
+            @Nullable Object[] variables,
+            ProgramScope scope,
+            Interpreter<EmbeddedStatement> interpreter) {
+        this.program = program;
+        this.outputs = outputs;
+        this.variables = variables;
+        this.scope = scope;
+        this.interpreter = interpreter;
+    }
+
+    Frame copy() {
+        Frame copy = new Frame(program, outputs, variables.clone(), scope, interpreter.copy());
+        copy.cursorBytes = cursorBytes;
+        copy.sizeBytes = sizeBytes;
+        return copy;
+    }
+
+    public CompiledProgram getProgram() {
+        return program;
+    }
+
+    public List<CallCommand.Output> getOutputs() {
+        return outputs;
+    }
+
+    /** Returns the values by slot, which are the parameters of the program's statements. */
+    public @Nullable Object[] getVariables() {
+        return variables;
+    }
+
+    public Interpreter<EmbeddedStatement> getInterpreter() {
+        return interpreter;
+    }
+
+    public ProgramScope getScope() {
+        return scope;
+    }
+
+    public void setScope(ProgramScope newScope) {
+        scope = newScope;
+    }
+
+    /** Returns what this frame has reserved for its variables and cursors. */
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public TypedValue getValue(int slot) {
+        return new TypedValue(program.getVariableTypes().get(slot), variables[slot]);
+    }
+
+    /** Converts {@code value} as for a column, strictly if the SQL mode is. As in MySQL, a failure leaves NULL. */
+    public void assignVariable(int slot, TypedValue value, StatementContext context, MemoryAccount memory) {
+        ColumnAssigner assigner = program.getAssigner(slot);
+        Object previous = variables[slot];
+        variables[slot] = null;
+        if (value.value() != null) {
+            variables[slot] = context.callStrictly(() -> assigner.assign(value.value(), value.type(), 1, context));
+        }
+        if (!(variables[slot] instanceof Long && previous instanceof Long)
+                && program.getBody().variables().get(slot).type() != null) {
+            resize(Values.estimateSizeBytes(variables[slot]) - Values.estimateSizeBytes(previous), memory);
+        }
+    }
+
+    /** Replaces the charge for the rows of the cursor whose query is {@code query}. */
+    void chargeCursor(EmbeddedStatement query, long rowBytes, MemoryAccount memory) {
+        long previousBytes = cursorBytes.getOrDefault(query.index(), 0L);
+        cursorBytes = ImmutableMap.<Integer, Long>builder()
+                .putAll(cursorBytes)
+                .put(query.index(), rowBytes)
+                .buildKeepingLast();
+        resize(rowBytes - previousBytes, memory);
+    }
+
+    private void resize(long growthBytes, MemoryAccount memory) {
+        long chargedBytes = Math.max(growthBytes, -sizeBytes);
+        sizeBytes += chargedBytes;
+        if (chargedBytes > 0) {
+            memory.reserve(chargedBytes);
+        } else if (chargedBytes < 0) {
+            memory.release(-chargedBytes);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.blipdb.testkit.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares with MySQL what written and generated stored programs return, change and raise. */
+@Execution(ExecutionMode.SAME_THREAD)
+@Timeout(300)
+class ProgramComparisonTest {
+    private static final String OPTIONS = "jdbcCompliantTruncation=false&useAffectedRows=true";
+
+    @AutoClose
+    private static ServerComparison servers;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws Exception {
+        servers = new ServerComparison(directory);
+    }
+
+    static List<ProgramScript> readScripts() throws IOException {
+        List<ProgramScript> scripts = new ArrayList<>();
+        for (String subject : List.of("language", "triggers", "privileges")) {
+            scripts.addAll(ProgramScript.readCases("program-" + subject + ".sql"));
+        }
+        return scripts;
+    }
+
+    @ParameterizedTest
+    @MethodSource("readScripts")
+    void writtenProgramsBehaveAsInMySql(ProgramScript script) throws Exception {
+        assertThat(compareScript(script)).as(script.name()).isEmpty();
+    }
+
+    private static List<String> compareScript(ProgramScript script) throws SQLException {
+        return script.listDifferences(
+                servers.runOnMySql(OPTIONS, script::runStatements), servers.runOnNode(OPTIONS, script::runStatements));
+    }
+}
