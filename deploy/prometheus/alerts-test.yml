@@ -66,6 +66,19 @@ tests:
           - {value: 1, labels: '{alertname="BlipDBClusterUnavailable", severity="critical", cluster="b"}'}
           - {value: 1, labels: '{alertname="BlipDBNodeDown", severity="warning", cluster="b", job="blipdb", instance="db2"}'}
 
+  - name: a standby is never ready, and alerts only by its lag
+    interval: 1m
+    input_series:
+      - {series: 'blipdb_ready{cluster="a", job="blipdb", instance="db1"}', values: 1x20}
+      - {series: 'blipdb_replica_max_lag_seconds{cluster="a", job="blipdb", instance="db1"}', values: 60+60x20}
+      - {series: 'blipdb_ready{cluster="a", job="blipdb", instance="far1"}', values: 0x20}
+      - {series: 'blipdb_node_role{cluster="a", job="blipdb", instance="far1", role="standby"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {value: 1, labels: '{alertname="BlipDBReplicaLagging", severity="warning", cluster="a"}'}
+
   - name: a blip within one sample fires nothing
     interval: 1m
     input_series:

@@ -17,7 +17,7 @@ groups:
         annotations:
           summary: "The admin port of {{ $labels.instance }} does not answer. See journalctl -u blipdb."
       - alert: BlipDBNodeNotReady
-        expr: blipdb_ready == 0
+        expr: blipdb_ready == 0 unless ignoring (role, pool) blipdb_node_role{role="standby"}
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} keeps falling behind. Beyond log_retention it will need a full copy."
+      - alert: BlipDBReplicaLagging
+        expr: max by (cluster) (blipdb_replica_max_lag_seconds and blipdb_ready == 1) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica or standby is {{ $value }} s behind; see blipdb member list. A promotion would lose that much."
       # A member occurs as a receiver only while it is reachable, so the links from a stopped member are left out.
       - alert: BlipDBLinkDown
         expr: |

@@ -9,6 +9,7 @@ import io.blipdb.server.command.MemberCommand;
 import io.blipdb.server.command.MigrateCommand;
 import io.blipdb.server.command.NodeCommand;
 import io.blipdb.server.command.RouterCommand;
+import io.blipdb.server.command.StandbyCommand;
 import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.server.config.BackupLocation;
 import io.blipdb.server.config.BackupLocation.S3Prefix;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             RouterCommand.class,
             MemberCommand.class,
+            StandbyCommand.class,
             BackupCommand.class,
             VerifyCommand.class,
             MigrateCommand.class,

@@ -1,12 +1,15 @@
 package io.blipdb.mysql;
 
+import com.google.common.base.Suppliers;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.protocol.Heartbeat;
 import io.netty.channel.EventLoop;
+import java.util.function.Supplier;
 
 /** Measures for a router how long a read would wait on this event loop. */
 final class BarrierProbe {
-    private static final long START_NANOS = System.nanoTime();
+    /** When the first channel of this process opened. A replica may take a full copy for hours before that. */
+    private static final Supplier<Long> START_NANOS = Suppliers.memoize(System::nanoTime);
 
     private final ChannelService channels;
     private final EventLoop eventLoop;
@@ -34,11 +37,12 @@ final class BarrierProbe {
         }
         // Routers compare the latency of primary nodes, and a node without clients would make the others seem to lag.
         boolean isAwaitingUpgrade = channels.isAwaitingUpgrade();
+        long servingStartNanos = START_NANOS.get();
         return new Heartbeat(
                 isPrimary && !isAwaitingUpgrade,
                 isDraining || isAwaitingUpgrade,
                 lastDurationNanos,
                 nowNanos - startNanos,
-                System.nanoTime() - START_NANOS);
+                System.nanoTime() - servingStartNanos);
     }
 }

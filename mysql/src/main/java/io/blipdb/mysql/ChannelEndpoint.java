@@ -14,6 +14,7 @@ import io.blipdb.router.protocol.FrameListener;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Ping;
 import io.blipdb.router.protocol.Resumption;
 import io.netty.buffer.ByteBuf;
@@ -65,7 +66,7 @@ final class ChannelEndpoint implements FrameListener {
     private @Nullable SettingsSigner ticketSigner;
 
     private long id;
-    private List<NodeAddress> sentMembers = List.of();
+    private NodeDirectory sentDirectory = new NodeDirectory(List.of(), List.of());
     private long seenFenceNumber;
     private long tickCount;
     private long silenceMillis;
@@ -352,13 +353,21 @@ final class ChannelEndpoint implements FrameListener {
     }
 
     private void sendMembersIfChanged() {
-        List<NodeAddress> members = channels.listMembers().stream()
-                .map(member -> new NodeAddress(member.name(), member.zone(), member.host(), member.port()))
-                .toList();
-        if (!members.equals(sentMembers)) {
-            sentMembers = members;
-            sink.sendFrame(FrameType.MEMBERS, 0, body -> Fields.writeList(body, members, NodeAddress::writeTo));
+        var directory = new NodeDirectory(
+                channels.listMembers().stream()
+                        .map(ChannelEndpoint::toNodeAddress)
+                        .toList(),
+                channels.listReplicas().stream()
+                        .map(replica -> new NodeDirectory.PooledNode(toNodeAddress(replica.address()), replica.pool()))
+                        .toList());
+        if (!directory.equals(sentDirectory)) {
+            sentDirectory = directory;
+            sink.sendFrame(FrameType.MEMBERS, 0, directory::writeTo);
         }
+    }
+
+    private static NodeAddress toNodeAddress(ChannelService.MemberAddress node) {
+        return new NodeAddress(node.name(), node.zone(), node.host(), node.port());
     }
 
     private List<StreamTransport> listStreams() {

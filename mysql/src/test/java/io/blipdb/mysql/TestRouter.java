@@ -5,6 +5,7 @@ import io.blipdb.router.core.RouterStatus.ChannelStatus;
 import io.blipdb.router.net.RouterOptions;
 import io.blipdb.router.net.RouterServer;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -29,7 +30,8 @@ final class TestRouter {
                 1000,
                 64 << 20,
                 credentials.createClientFacingContext(),
-                credentials.createRouterContext("router")));
+                credentials.createRouterContext("router"),
+                NodeDirectory.DEFAULT_POOL));
         waitUntil(() -> router.collectStatus().getFirst().channels().stream()
                         .filter(ChannelStatus::isHealthy)
                         .count()

@@ -3,6 +3,8 @@ package io.blipdb.replication.channel;
 import com.google.common.base.Ticker;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.GroupStatus.LearnerStatus;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.channel.ChannelOperation.Advertise;
@@ -33,6 +35,9 @@ public final class ChannelService {
 
     /** A member as a router dials it. */
     public record MemberAddress(String name, String zone, String host, int port) {}
+
+    /** A replica as a router dials it. */
+    public record ReplicaAddress(MemberAddress address, String pool) {}
 
     /** The context of a broadcast operation. Its future completes on the apply thread, right after the operation. */
     public record Request(CompletableFuture<ChannelRegistry> applied) {}
@@ -106,6 +111,16 @@ public final class ChannelService {
         return addresses;
     }
 
+    public List<ReplicaAddress> listReplicas() {
+        return group.getStatus().learners().stream()
+                .map(LearnerStatus::learner)
+                .filter(learner -> learner.hasRole(LearnerRole.REPLICA))
+                .map(replica -> new ReplicaAddress(
+                        new MemberAddress(replica.getName(), replica.zone(), replica.host(), replica.sqlPort()),
+                        replica.pool()))
+                .toList();
+    }
+
     /** Must be called periodically by one thread at a time. */
     public void onTick(boolean isPrimary) {
         long nowNanos = ticker.read();
@@ -127,6 +142,7 @@ public final class ChannelService {
     private void advertiseLocalAddress() {
         Advertise address = localAddress;
         if (address != null
+                && !Member.isLearnerId(address.memberId())
                 && registry.get().getSigningKey().length > 0
                 && !address.equals(registry.get().findAddress(address.memberId()))) {
             orderOperation(address, _ -> true);

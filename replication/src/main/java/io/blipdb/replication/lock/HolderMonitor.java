@@ -1,9 +1,12 @@
 package io.blipdb.replication.lock;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
+import io.blipdb.group.Member;
+import io.blipdb.group.View;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.lock.LockCommand.Revoke.Scope;
@@ -21,6 +24,9 @@ import java.util.Set;
  * revokes only what no client can have seen: their nodes' waits, and the locks of single statements. Nodes
  * exchange heartbeats while locks are in use. The timers only decide when to propose a revocation; it takes effect in
  * the log, where the holder's node learns of it. The monitor of the {@link LockManager} guards it.
+ *
+ * <p>Heartbeats go only to members, which pass them on to each replica in one message. Between all replicas they
+ * would grow with the square of their number.
  */
 final class HolderMonitor {
     /** Short enough for the latency during a blip. */
@@ -28,6 +34,9 @@ final class HolderMonitor {
 
     private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
     private static final long HEARTBEAT_LINGER_NANOS = MILLISECONDS.toNanos(1000);
+
+    /** With this many intervals between them, the messages of any one member keep a replica current. */
+    private static final int FORWARDING_PERIOD = 2;
 
     /** A member that has yet to apply the version change sends frames of format 2. */
     private static final int FORMAT_VERSION = 2;
@@ -48,6 +57,7 @@ final class HolderMonitor {
     private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
     private final Queue<Progress> localProgress = new ArrayDeque<>();
     private long overdueSeqno;
+    private long forwardingCount;
     private long lastUseNanos;
     private long lastHeartbeatNanos;
     private long lastIsolationNanos;
@@ -66,13 +76,20 @@ final class HolderMonitor {
     void handleHeartbeat(int senderId, byte[] payload, long nowNanos) {
         var reader = new BinaryReader(payload);
         if (reader.readByte() == FORMAT_VERSION) {
-            var progress = new Progress(nowNanos, reader.readVarint());
-            Heartbeat latest = heartbeats.get(senderId);
-            if (latest != null && progress.seqno() < latest.progress().seqno()) {
-                // A relay has overtaken it. It would show a lag that its sender does not have.
-                return;
+            recordHeartbeat(senderId, new Progress(nowNanos, reader.readVarint()));
+            for (int count = Member.isLearnerId(group.getLocalMemberId()) ? reader.readLength() : 0;
+                    count > 0;
+                    count--) {
+                recordHeartbeat(reader.readByte(), new Progress(nowNanos, reader.readVarint()));
             }
-            heartbeats.put(senderId, new Heartbeat(progress, overdueSeqno, takeoverTimer.getTimeNanos()));
+        }
+    }
+
+    private void recordHeartbeat(int nodeId, Progress progress) {
+        Heartbeat latest = heartbeats.get(nodeId);
+        // One that a relay has overtaken would show a lag that its sender does not have.
+        if (latest == null || progress.seqno() >= latest.progress().seqno()) {
+            heartbeats.put(nodeId, new Heartbeat(progress, overdueSeqno, takeoverTimer.getTimeNanos()));
         }
     }
 
@@ -81,7 +98,7 @@ final class HolderMonitor {
         while (nowNanos - localProgress.element().timeNanos() >= TIMEOUT_NANOS) {
             overdueSeqno = localProgress.remove().seqno();
         }
-        List<Integer> memberIds = group.getStatus().view().memberIds();
+        List<Integer> memberIds = group.getStatus().view().listIdsWithoutReplicas();
         long heardCount = memberIds.stream()
                 .filter(id -> id == group.getLocalMemberId() || isHeardWithin(id, nowNanos, TIMEOUT_NANOS / 2))
                 .count();
@@ -100,14 +117,38 @@ final class HolderMonitor {
         if (nowNanos - lastUseNanos < HEARTBEAT_LINGER_NANOS
                 && nowNanos - lastHeartbeatNanos >= HEARTBEAT_INTERVAL_NANOS) {
             lastHeartbeatNanos = nowNanos;
-            byte[] payload = new BinaryWriter(8)
-                    .writeByte(FORMAT_VERSION)
-                    .writeVarint(appliedSeqno)
-                    .toByteArray();
-            group.getStatus().view().memberIds().stream()
+            View view = group.getStatus().view();
+            List<Integer> memberIds = view.listIdsWithoutReplicas();
+            byte[] payload = startHeartbeat(appliedSeqno).toByteArray();
+            memberIds.stream()
                     .filter(id -> id != group.getLocalMemberId())
                     .forEach(id -> group.send(id, Channel.LOCKS, payload));
+            if (memberIds.size() < view.memberIds().size() && memberIds.contains(group.getLocalMemberId())) {
+                forwardHeartbeats(view, appliedSeqno, nowNanos);
+            }
         }
+    }
+
+    private void forwardHeartbeats(View view, long appliedSeqno, long nowNanos) {
+        List<Integer> heardIds = view.memberIds().stream()
+                .filter(id -> isHeardWithin(id, nowNanos, 3 * HEARTBEAT_INTERVAL_NANOS))
+                .toList();
+        BinaryWriter writer = startHeartbeat(appliedSeqno);
+        writer.writeList(
+                heardIds,
+                id -> writer.writeByte(id)
+                        .writeVarint(
+                                requireNonNull(heartbeats.get(id)).progress().seqno()));
+        byte[] payload = writer.toByteArray();
+
+        forwardingCount++;
+        view.memberIds().stream()
+                .filter(id -> Member.isLearnerId(id) && (id + forwardingCount) % FORWARDING_PERIOD == 0)
+                .forEach(id -> group.send(id, Channel.LOCKS, payload));
+    }
+
+    private static BinaryWriter startHeartbeat(long appliedSeqno) {
+        return new BinaryWriter(8).writeByte(FORMAT_VERSION).writeVarint(appliedSeqno);
     }
 
     /** Returns whether {@link #listRevocations} applies. */

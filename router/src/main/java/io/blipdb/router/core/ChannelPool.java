@@ -1,6 +1,7 @@
 package io.blipdb.router.core;
 
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,7 +11,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Keeps a fixed number of channels to each member, and follows changes of the members. */
+/** Keeps a fixed number of channels to each member and to each replica of one pool, and follows changes of them. In any pool but
+ * the default one, the members get no sessions: they only report those changes and order fences. */
 final class ChannelPool {
     private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long DIAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -28,12 +30,19 @@ final class ChannelPool {
     private final Function<NodeAddress, NodeChannel> channelFactory;
     private final Map<Slot, NodeChannel> channelBySlot = new LinkedHashMap<>();
     private final List<NodeChannel> channels = new ArrayList<>();
+    private final String poolName;
     private List<NodeAddress> members;
+    private List<NodeAddress> replicas = List.of();
+    private boolean isDirectoryKnown;
 
     ChannelPool(
-            List<NodeAddress> configuredNodes, int channelsPerNode, Function<NodeAddress, NodeChannel> channelFactory) {
+            String poolName,
+            List<NodeAddress> configuredNodes,
+            int channelsPerNode,
+            Function<NodeAddress, NodeChannel> channelFactory) {
         configuredNodes.forEach(node -> configuredByName.put(node.name(), node));
         members = configuredNodes;
+        this.poolName = poolName;
         this.channelsPerNode = channelsPerNode;
         this.channelFactory = channelFactory;
     }
@@ -43,9 +52,28 @@ final class ChannelPool {
         return channels;
     }
 
-    /** Adopts the members that a node has reported. A configured address wins, since the router may need another route. */
-    void setMembers(List<NodeAddress> reported) {
-        members = reported.stream()
+    /** Returns the channels of {@link #getChannels} that may carry sessions. */
+    List<NodeChannel> listPooledChannels() {
+        return isDefault() ? channels : channels.stream().filter(this::isPooled).toList();
+    }
+
+    /** Returns the other channels. */
+    List<NodeChannel> listControlChannels() {
+        return isDefault()
+                ? List.of()
+                : channels.stream().filter(channel -> !isPooled(channel)).toList();
+    }
+
+    /** Returns whether the cluster has reported that the pool has no node. */
+    boolean isEmpty() {
+        return isDirectoryKnown && replicas.isEmpty() && !isDefault();
+    }
+
+    /** Adopts the nodes that a node has reported. A configured address wins, since the router may need another route. */
+    void setDirectory(NodeDirectory directory) {
+        isDirectoryKnown = true;
+        replicas = directory.listReplicas(poolName);
+        members = directory.members().stream()
                 .map(node -> configuredByName.getOrDefault(node.name(), node))
                 .filter(node -> node.port() != 0)
                 .toList();
@@ -56,6 +84,7 @@ final class ChannelPool {
         channels.forEach(channel -> checkTimeouts(channel, nowNanos));
         Set<NodeAddress> nodes = new LinkedHashSet<>(members);
         nodes.addAll(configuredByName.values());
+        nodes.addAll(replicas);
         channelBySlot.forEach((slot, channel) -> {
             if (!nodes.contains(slot.node())) {
                 channel.retire();
@@ -69,10 +98,20 @@ final class ChannelPool {
         }
     }
 
+    private boolean isDefault() {
+        return poolName.equals(NodeDirectory.DEFAULT_POOL);
+    }
+
+    private boolean isPooled(NodeChannel channel) {
+        return replicas.contains(channel.getNode());
+    }
+
     private void fillSlot(Slot slot, long nowNanos) {
         NodeChannel current = channelBySlot.get(slot);
         // A configured node that is no member is probably gone, but the list may come from a node that is out of date.
-        long delayNanos = members.contains(slot.node()) ? REDIAL_DELAY_NANOS : DIAL_TIMEOUT_NANOS;
+        long delayNanos = members.contains(slot.node()) || replicas.contains(slot.node())
+                ? REDIAL_DELAY_NANOS
+                : DIAL_TIMEOUT_NANOS;
         if (current == null || (current.isRetired() && nowNanos - current.getDialNanos() >= delayNanos)) {
             NodeChannel dialed = channelFactory.apply(slot.node());
             channelBySlot.put(slot, dialed);

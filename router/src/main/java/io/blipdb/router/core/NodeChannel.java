@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.router.protocol.FenceReply;
 import io.blipdb.router.protocol.FenceRequest;
-import io.blipdb.router.protocol.Fields;
 import io.blipdb.router.protocol.FrameListener;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Heartbeat;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Ping;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
@@ -253,7 +253,7 @@ final class NodeChannel implements FrameListener {
                 pendingCloses.removeIf(pending -> pending.pingCount() < health.getHeartbeatCount());
             }
             case FENCED -> router.onFenceReply(FenceReply.readFrom(body));
-            case MEMBERS -> router.onMembers(Fields.readList(body, NodeAddress::readFrom));
+            case MEMBERS -> router.onDirectory(NodeDirectory.readFrom(body));
             default -> throw new IllegalArgumentException("a node sent " + type + " without a stream");
         }
     }

@@ -565,7 +565,7 @@ public final class RoutedSession {
      * session without its request, or else ends the connection by its id.
      */
     private void releaseAbandonedLocks() {
-        NodeChannel channel = login == null && !isAwaitingFence ? router.chooseChannel(false) : null;
+        NodeChannel channel = login == null && !isAwaitingFence ? router.chooseControlChannel() : null;
         if (channel == null) {
             return;
         }

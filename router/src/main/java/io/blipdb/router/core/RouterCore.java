@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import io.blipdb.router.protocol.FenceReply;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -32,15 +33,25 @@ public final class RouterCore {
      * The settings of a core.
      *
      * @param nodes the members to start with
+     * @param poolName the pool whose nodes get the sessions
      * @param memoryLimitBytes for the state, records and buffers of all its sessions
      */
     public record Options(
-            String zone, List<NodeAddress> nodes, int channelsPerNode, int maxConnections, long memoryLimitBytes) {}
+            String zone,
+            List<NodeAddress> nodes,
+            int channelsPerNode,
+            int maxConnections,
+            long memoryLimitBytes,
+            String poolName) {}
 
     private final int maxConnections;
+    private final String poolName;
     private final Ticker ticker;
     private final ChannelPool pool;
     private final Balancer balancer;
+    /** Chooses the member that orders a fence while the pool has no healthy node. */
+    private final Balancer controlBalancer;
+
     private final SessionMemory memory;
     private final Set<RoutedSession> waitingSessions = new LinkedHashSet<>();
     private final long[] counters = new long[RouterCounter.values().length];
@@ -51,10 +62,13 @@ public final class RouterCore {
 
     public RouterCore(Options options, Dialer dialer, Ticker ticker, RandomGenerator random) {
         maxConnections = options.maxConnections();
+        poolName = options.poolName();
         this.ticker = ticker;
         lastReadingNanos = ticker.read();
-        pool = new ChannelPool(options.nodes(), options.channelsPerNode(), node -> new NodeChannel(this, node, dialer));
+        pool = new ChannelPool(
+                poolName, options.nodes(), options.channelsPerNode(), node -> new NodeChannel(this, node, dialer));
         balancer = new Balancer(options.zone(), random);
+        controlBalancer = new Balancer(options.zone(), random);
         memory = new SessionMemory(options.memoryLimitBytes());
     }
 
@@ -65,6 +79,8 @@ public final class RouterCore {
         RoutedSession session = new RoutedSession(this, client);
         if (memory.getSessionCount() > maxConnections) {
             session.closeWithError(RouterError.TOO_MANY_CONNECTIONS);
+        } else if (pool.isEmpty()) {
+            session.closeWithError(RouterError.EMPTY_POOL);
         } else {
             session.attachOrWait();
         }
@@ -75,8 +91,8 @@ public final class RouterCore {
         readClock();
         pool.maintainChannels(nowNanos);
         List<NodeChannel> channels = pool.getChannels();
-        FailureDetector.markLaggingChannels(channels, nowNanos);
-        balancer.updateWeights(channels, nowNanos);
+        assessChannels(pool.listPooledChannels(), balancer);
+        assessChannels(pool.listControlChannels(), controlBalancer);
         if (hasHealthyChannel()) {
             channels.forEach(RouterCore::evacuateChannel);
         }
@@ -104,10 +120,11 @@ public final class RouterCore {
             counts.put(counter, counters[counter.ordinal()]);
         }
         return new RouterStatus(
+                poolName,
                 memory.getSessionCount(),
                 memory.getUsedBytes(),
                 counts,
-                pool.getChannels().stream()
+                pool.listPooledChannels().stream()
                         .map(channel -> new RouterStatus.ChannelStatus(
                                 channel.getNode().name(),
                                 channel.isHealthy(),
@@ -155,7 +172,7 @@ public final class RouterCore {
         if (healthy != null || !isNewClient) {
             return healthy;
         }
-        return pool.getChannels().stream()
+        return pool.listPooledChannels().stream()
                 .filter(channel -> channel.isOpen() && !channel.isRetired())
                 .filter(channel -> !channel.getHealth().isDraining())
                 .findFirst()
@@ -175,8 +192,8 @@ public final class RouterCore {
         memory.changeSessionCount(-1);
     }
 
-    void onMembers(List<NodeAddress> members) {
-        pool.setMembers(members);
+    void onDirectory(NodeDirectory directory) {
+        pool.setDirectory(directory);
     }
 
     void onNodeConnected(NodeAddress node) {
@@ -193,6 +210,19 @@ public final class RouterCore {
                 channel.onFenceReply(reply);
             }
         }
+    }
+
+    /** Chooses a channel for a fence, or for the release of a closed session's locks. */
+    @Nullable
+    NodeChannel chooseControlChannel() {
+        NodeChannel pooled = balancer.chooseChannel();
+        return pooled == null ? controlBalancer.chooseChannel() : pooled;
+    }
+
+    /** Each channel is judged only against the others of {@code channels}, so a busy pool is not taken for a failed one. */
+    private void assessChannels(List<NodeChannel> channels, Balancer target) {
+        FailureDetector.markLaggingChannels(channels, nowNanos);
+        target.updateWeights(channels, nowNanos);
     }
 
     private static void evacuateChannel(NodeChannel channel) {
@@ -212,7 +242,7 @@ public final class RouterCore {
     }
 
     private void sendFenceIfDue(NodeChannel channel) {
-        NodeChannel carrier = channel.isFenceDue() ? balancer.chooseChannel() : null;
+        NodeChannel carrier = channel.isFenceDue() ? chooseControlChannel() : null;
         if (carrier != null) {
             countEvent(RouterCounter.FENCES);
             carrier.getSink().sendFrame(FrameType.FENCE, 0, channel.createFence()::writeTo);

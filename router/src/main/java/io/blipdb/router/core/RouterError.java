@@ -9,6 +9,10 @@ import io.netty.buffer.Unpooled;
 enum RouterError {
     TOO_MANY_CONNECTIONS(1040, "08004", "Too many connections to the router"),
     OUT_OF_MEMORY(1041, "HY000", "Out of resources: the router's memory for sessions is exhausted"),
+    EMPTY_POOL(
+            1047,
+            "08S01",
+            "The pool of this port has no replica; compare the router's [[pool]] with `blipdb member list`"),
     NO_PRIMARY_NODE(
             1047,
             "08S01",

@@ -9,7 +9,11 @@ import java.util.Map;
  * @param heldBytes the memory of all sessions' state, records and buffers
  */
 public record RouterStatus(
-        int sessionCount, long heldBytes, Map<RouterCounter, Long> counters, List<ChannelStatus> channels) {
+        String poolName,
+        int sessionCount,
+        long heldBytes,
+        Map<RouterCounter, Long> counters,
+        List<ChannelStatus> channels) {
     /** One channel, which may still be connecting. */
     public record ChannelStatus(String nodeName, boolean isHealthy, int sessionCount, long latencyNanos) {}
 }

@@ -78,7 +78,7 @@ record NodeDialer(
     private void checkSubject(Channel channel, NodeAddress node, SslHandler handler, FrameListener listener)
             throws SSLPeerUnverifiedException {
         String subject = handler.engine().getSession().getPeerPrincipal().getName();
-        if (subject.equals("CN=" + node.name())) {
+        if (ChannelHandshake.isNodeSubject(subject, node.name())) {
             log.recordSuccess(node);
             listener.onConnected();
         } else {

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param address the address to listen on; port 0 selects a free port
  * @param nodes the members to start with
+ * @param poolName the pool whose nodes get the sessions
  * @param memoryLimitBytes for the state, records and buffers of all sessions
  * @param clientTlsContext the server context for clients that ask for TLS
  * @param nodeTlsContext the client context for channels, with the router's certificate
@@ -22,4 +23,5 @@ public record RouterOptions(
         int maxConnections,
         long memoryLimitBytes,
         SslContext clientTlsContext,
-        SslContext nodeTlsContext) {}
+        SslContext nodeTlsContext,
+        String poolName) {}

@@ -120,7 +120,8 @@ public final class RouterServer implements AutoCloseable {
                         options.nodes(),
                         Math.ceilDiv(MIN_CHANNELS_PER_NODE, options.threadCount()),
                         Math.ceilDiv(options.maxConnections(), options.threadCount()),
-                        options.memoryLimitBytes() / options.threadCount()),
+                        options.memoryLimitBytes() / options.threadCount(),
+                        options.poolName()),
                 new NodeDialer(eventLoop, options.nodeTlsContext(), resolverExecutor, handshakeExecutor, connectionLog),
                 Ticker.systemTicker(),
                 new SplittableRandom());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * How a channel starts on a node's SQL port: the router answers the MySQL greeting with a fixed payload, and then both
@@ -41,5 +42,10 @@ public final class ChannelHandshake {
 
     public static boolean isRouterSubject(String subject) {
         return subject.contains(ROUTER_UNIT);
+    }
+
+    /** The subject of a replica, or of a member that was a standby, has a second attribute. */
+    public static boolean isNodeSubject(String subject, String nodeName) {
+        return !isRouterSubject(subject) && List.of(subject.split(",", -1)).contains("CN=" + nodeName);
     }
 }

@@ -36,7 +36,7 @@ public enum FrameType {
 
     /** To the router: the channel is open, with its id and the eviction timeout in ns. */
     READY,
-    /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
+    /** To the router: the members and replicas of the cluster; see {@link NodeDirectory}. */
     MEMBERS,
     /**
      * To the router: precedes each challenge of a login, which another node can repeat from the bytes that follow. Also

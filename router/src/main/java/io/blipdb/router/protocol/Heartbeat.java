@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
  * @param isPrimary whether the latest barrier succeeded
  * @param lastBarrierNanos how long the latest barrier took
  * @param pendingBarrierNanos the age of the pending barrier, or 0
- * @param uptimeNanos the age of the process, whose code is slow until it is compiled
+ * @param uptimeNanos how long the process has served routers, since its code is slow until it is compiled
  */
 public record Heartbeat(
         boolean isPrimary, boolean isDraining, long lastBarrierNanos, long pendingBarrierNanos, long uptimeNanos) {

@@ -11,6 +11,7 @@ import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Heartbeat;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Progress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -41,7 +42,8 @@ class BalancingTest {
                     List.of(createAddress(0, "own"), createAddress(1, "b"), createAddress(2, "c")),
                     1,
                     SESSION_COUNT,
-                    1 << 20),
+                    1 << 20,
+                    NodeDirectory.DEFAULT_POOL),
             (address, listener) -> nodes.get(address.port()).acceptChannel(listener),
             new Ticker() {
                 @Override

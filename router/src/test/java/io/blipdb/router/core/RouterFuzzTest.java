@@ -14,6 +14,7 @@ import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Heartbeat;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Progress;
 import io.blipdb.router.protocol.StateEntry;
 import io.netty.buffer.ByteBuf;
@@ -37,7 +38,7 @@ class RouterFuzzTest extends Ticker {
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final List<RoutedSession> sessions = new ArrayList<>();
     private final RouterCore core = new RouterCore(
-            new RouterCore.Options("zone", NODES, 1, 100, MEMORY_LIMIT_BYTES),
+            new RouterCore.Options("zone", NODES, 1, 100, MEMORY_LIMIT_BYTES, NodeDirectory.DEFAULT_POOL),
             (_, listener) -> new FuzzingNode(listener),
             this,
             random);

@@ -43,6 +43,11 @@ public final class ControlClient implements NodeControl {
     }
 
     @Override
+    public void removeLearner(String name) throws IOException {
+        client.postJson(ControlEndpoint.LEARNER_REMOVAL_PATH, token, name);
+    }
+
+    @Override
     public void confirmDisk() throws IOException {
         client.postJson(ControlEndpoint.DISK_CONFIRMATION_PATH, token, Map.of());
     }

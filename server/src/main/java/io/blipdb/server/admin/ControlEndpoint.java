@@ -22,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ControlEndpoint {
     static final String PATH_PREFIX = "/control/";
     static final String MEMBERS_PATH = PATH_PREFIX + "members";
+    static final String LEARNER_REMOVAL_PATH = PATH_PREFIX + "learner-removal";
     static final String DISK_CONFIRMATION_PATH = PATH_PREFIX + "disk-confirmation";
     static final String FOUNDING_PERMIT_PATH = PATH_PREFIX + "founding-permit";
     static final String BACKUP_PATH = PATH_PREFIX + "backup";
@@ -60,6 +61,10 @@ public final class ControlEndpoint {
         return switch (exchange.getRequestURI().getPath()) {
             case MEMBERS_PATH ->
                 Response.ofJson(control.changeMembers(readRequest(exchange, NodeControl.MemberChange.class)));
+            case LEARNER_REMOVAL_PATH -> {
+                control.removeLearner(readRequest(exchange, String.class));
+                yield Response.ofText(HttpURLConnection.HTTP_OK, "removed");
+            }
             case DISK_CONFIRMATION_PATH -> {
                 control.confirmDisk();
                 yield Response.ofText(HttpURLConnection.HTTP_OK, "confirmed");

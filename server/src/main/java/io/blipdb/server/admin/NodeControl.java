@@ -15,6 +15,9 @@ public interface NodeControl {
     /** Returns true once the change is in force, and false if it is committed but waits for an unreachable member. */
     boolean changeMembers(MemberChange change) throws IOException;
 
+    /** Returns once the revocation of the replica or standby {@code name} is committed. */
+    void removeLearner(String name) throws IOException;
+
     /** States that the node's disk was not restored or rolled back since the node last ran. */
     void confirmDisk() throws IOException;
 

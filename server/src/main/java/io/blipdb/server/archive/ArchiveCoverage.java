@@ -61,7 +61,7 @@ final class ArchiveCoverage {
             List<Integer> memberIds = listMemberIds(status, _ -> true);
             archiverIds.retainAll(memberIds);
             // The first archive starts with what the view holds. Later, an absent member may hold the only copy.
-            List<Integer> holderIds = coveredSeqno == 0 ? status.view().memberIds() : memberIds;
+            List<Integer> holderIds = coveredSeqno == 0 ? status.view().listIdsWithoutReplicas() : memberIds;
             if (!archiverIds.isEmpty() && logsByMember.keySet().containsAll(holderIds)) {
                 holderIds.stream().mapToLong(id -> getFirstSeqno(id) - 1).min().ifPresent(this::advanceTo);
             }
@@ -78,7 +78,7 @@ final class ArchiveCoverage {
 
     /** Returns where an archive that cannot get the entry {@code seqno} continues: {@code seqno} if it must wait. */
     synchronized long findContinuationSeqno(GroupStatus status, long seqno) {
-        if (!logsByMember.keySet().containsAll(status.view().memberIds())) {
+        if (!logsByMember.keySet().containsAll(status.view().listIdsWithoutReplicas())) {
             return seqno;
         }
         return listMemberIds(status, MemberStatus::reachable).stream()

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
+import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.runtime.GroupRuntime;
@@ -88,6 +89,7 @@ public final class BacklogGuard implements Closeable {
     /** Lets all logs discard what is committed so far although no archive holds it, and returns the last such seqno. */
     public synchronized long acceptGap() throws IOException {
         GroupStatus status = runtime.getGroup().getStatus();
+        checkArgument(isMember(), "this node is a replica or standby; run the command on a member");
         checkArgument(status.primary(), "this node is not in the primary component; use another one");
         checkArgument(isRefusingWrites, "no archive stops writes, so there is no gap to accept");
         coverage.advanceTo(status.committedSeqno());
@@ -160,10 +162,14 @@ public final class BacklogGuard implements Closeable {
     }
 
     private Report exchangeReports(GroupStatus status) {
+        // A replica only obeys the members' reports.
         Report report = coverage.updateLocalStatus(
-                status, runtime.retainUnarchived(coverage.getUnarchivedSeqno()).join());
-        for (MemberStatus member : status.listAllMembers()) {
-            if (member.member().id() != runtime.getGroup().getLocalMemberId()
+                status,
+                runtime.retainUnarchived(isMember() ? coverage.getUnarchivedSeqno() : Long.MAX_VALUE)
+                        .join());
+        for (MemberStatus member : status.listAllNodes()) {
+            if (isMember()
+                    && member.member().id() != runtime.getGroup().getLocalMemberId()
                     && member.reachable()
                     && member.supportedVersions().newest() >= VersionRange.VERSION_5) {
                 messenger.sendMessage(member.member().id(), report.encode());
@@ -179,6 +185,10 @@ public final class BacklogGuard implements Closeable {
                     () -> LOGGER.info("The backlog of the archive no longer stops writes"));
         }
         return report;
+    }
+
+    private boolean isMember() {
+        return !Member.isLearnerId(runtime.getGroup().getLocalMemberId());
     }
 
     private void saveReport(GroupStatus status, Report report) throws IOException {

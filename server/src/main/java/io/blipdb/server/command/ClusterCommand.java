@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberConfig.Ports;
@@ -57,8 +58,18 @@ public final class ClusterCommand {
                             paramLabel = "PORT",
                             description = "The first of consecutive SQL ports. Default: 3307.")
                     @Nullable
-                    Integer basePort)
+                    Integer basePort,
+            @Option(
+                            names = "--replicas",
+                            paramLabel = "N",
+                            description = "Add replicas until there are this many. Default: 0.")
+                    int replicaCount)
             throws IOException {
+        checkArgument(
+                replicaCount >= 0 && replicaCount <= Member.ID_LIMIT,
+                "--replicas must be 0 to %s, got %s",
+                Member.ID_LIMIT,
+                replicaCount);
         LocalCluster cluster = LocalCluster.existsIn(directory)
                 ? LocalCluster.open(directory)
                 : createCluster(
@@ -67,6 +78,7 @@ public final class ClusterCommand {
         NodeConfig first = cluster.getNodes().getFirst().getConfig();
         checkUnchanged("--nodes", nodeCount, cluster.getNodes().size());
         checkUnchanged("--base-port", basePort, first.local().ports().sql());
+        addReplicas(cluster, replicaCount);
         LocalRouter router = findRouter().isPresent()
                 ? findRouter().orElseThrow()
                 : createRouter(first.local().ports().sql());
@@ -87,7 +99,7 @@ public final class ClusterCommand {
     int printStatus() throws IOException {
         TextTable table = new TextTable("NAME", "ZONE", "PID", "SQL", "STATUS PAGE", "STATE");
         boolean areAllReady = true;
-        List<LocalNode> nodes = LocalCluster.open(directory).getNodes();
+        List<LocalNode> nodes = LocalCluster.open(directory).getAllNodes();
         Optional<LocalRouter> router = findRouter();
         if (router.isPresent()) {
             RouterConfig config = router.orElseThrow().getConfig();
@@ -155,6 +167,27 @@ public final class ClusterCommand {
         return cluster;
     }
 
+    private static void addReplicas(LocalCluster cluster, int replicaCount) throws IOException {
+        int basePort = cluster.getNodes().getFirst().getMember().ports().sql();
+        for (int index = 0; index < replicaCount; index++) {
+            String name = "replica" + (index + 1);
+            if (cluster.getLearners().stream().noneMatch(node -> node.getName().equals(name))) {
+                String zone = cluster.getNodes()
+                        .get(index % cluster.getNodes().size())
+                        .getMember()
+                        .zone();
+                var _ = cluster.addLearner(
+                        LearnerRole.REPLICA,
+                        name + "=127.0.0.1,zone=" + zone,
+                        new Ports(
+                                findPortOutside(basePort, Member.ID_LIMIT),
+                                findPortOutside(basePort, Member.ID_LIMIT),
+                                findPortOutside(basePort, Member.ID_LIMIT)),
+                        Map.of());
+            }
+        }
+    }
+
     private Optional<LocalRouter> findRouter() throws IOException {
         Path file = directory.resolve(ROUTER_NAME).resolve(RouterConfig.FILE_NAME);
         return Files.exists(file) ? Optional.of(new LocalRouter(RouterConfig.read(file))) : Optional.empty();
@@ -190,12 +223,13 @@ public final class ClusterCommand {
             router.setCommandPrefix(detachPrefix);
             stoppedProcesses.add(router);
         }
-        for (LocalNode node : cluster.getNodes()) {
+        for (LocalNode node : cluster.getAllNodes()) {
             if (node.findProcess().isEmpty()) {
                 List<String> prefix = new ArrayList<>(detachPrefix);
                 if (node.getConfig().limits().coreCount().isEmpty()) {
                     prefix.addAll(CpuAffinity.getWindowPrefix(
-                            cluster.getNodes().indexOf(node), cluster.getNodes().size()));
+                            cluster.getAllNodes().indexOf(node),
+                            cluster.getAllNodes().size()));
                 }
                 node.setCommandPrefix(prefix);
                 stoppedProcesses.add(node);
@@ -225,7 +259,7 @@ public final class ClusterCommand {
 
     private static String fetchState(LocalProcess process) {
         try {
-            process.getAdminClient().fetchText("/ready");
+            process.checkReady();
             return READY;
         } catch (IOException e) {
             return "unavailable: " + e.getMessage();

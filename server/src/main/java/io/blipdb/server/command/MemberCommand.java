@@ -2,12 +2,14 @@ package io.blipdb.server.command;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.admin.NodeControl.MemberChange;
 import io.blipdb.server.config.MemberSpecification;
 import io.blipdb.server.monitor.NodeStatus;
+import io.blipdb.server.monitor.NodeStatus.LearnerState;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +36,7 @@ public final class MemberCommand {
     /** Under load no member has applied everything, so it has caught up if it has what was committed this long ago. */
     private static final Duration MAX_LAG = Duration.ofMillis(300);
 
-    @Command(name = "list", description = "Show the configured members as one node sees them.")
+    @Command(name = "list", description = "Show the members, replicas and standbys as one node sees them.")
     void listMembers(@Mixin ConfigOption configOption) throws IOException {
         ControlClient client = configOption.connectToNode();
         long earlierSeqno = client.fetchStatus().committedSeqno();
@@ -52,7 +54,10 @@ public final class MemberCommand {
                 "SEQUENCER",
                 "APPLIED SEQNO",
                 "CAUGHT UP",
-                "CLUSTER VERSIONS");
+                "CLUSTER VERSIONS",
+                "ROLE",
+                "POOL",
+                "LAG");
         for (MemberState state : status.members()) {
             Member member = state.member();
             table.addRow(
@@ -67,7 +72,29 @@ public final class MemberCommand {
                     member.name().equals(status.sequencer()),
                     state.appliedSeqno(),
                     state.voting() && state.inView() && state.reachable() && state.appliedSeqno() >= earlierSeqno,
-                    state.supportedVersions().equals(VersionRange.UNKNOWN) ? "unknown" : state.supportedVersions());
+                    state.supportedVersions().equals(VersionRange.UNKNOWN) ? "unknown" : state.supportedVersions(),
+                    "member",
+                    Learner.DEFAULT_POOL,
+                    "-");
+        }
+        for (LearnerState state : status.learners()) {
+            Member node = state.node();
+            table.addRow(
+                    node.id(),
+                    node.name(),
+                    HostAndPort.fromParts(node.host(), node.port()),
+                    node.zone(),
+                    "-",
+                    false,
+                    state.inView(),
+                    state.reachable(),
+                    false,
+                    state.appliedSeqno(),
+                    state.reachable() && state.appliedSeqno() >= earlierSeqno,
+                    "-",
+                    state.role(),
+                    state.pool().isEmpty() ? "-" : state.pool(),
+                    state.lagMillis() + " ms");
         }
         table.printRows();
     }
@@ -102,12 +129,21 @@ public final class MemberCommand {
         });
     }
 
-    @Command(name = "remove", description = "Remove a member, running or not.")
+    @Command(name = "remove", description = "Remove a member, or revoke a replica or standby, running or not.")
     void removeMember(
             @Mixin ConfigOption configOption,
             @Parameters(paramLabel = "NAME") String name,
             @Mixin SnapshotOption snapshotOption)
             throws IOException {
+        ControlClient client = configOption.connectToNode();
+        if (client.fetchStatus().learners().stream()
+                .anyMatch(state -> state.node().name().equals(name))) {
+            client.removeLearner(name);
+            System.out.printf(
+                    "%s is removed, and its certificate is revoked. Stop it, and free its id where the configuration was generated:%n  blipdb config remove-replica --output-dir DIR %s%n",
+                    name, name);
+            return;
+        }
         changeMembers(configOption, snapshotOption, members -> members.remove(findMember(members, name)));
     }
 

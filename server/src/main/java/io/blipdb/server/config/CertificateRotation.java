@@ -2,8 +2,7 @@ package io.blipdb.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import io.blipdb.group.Learner;
 import io.blipdb.server.config.RouterConfigGenerator.RouterIdentity;
 import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
@@ -49,13 +48,17 @@ public final class CertificateRotation {
                 CertificateAuthority.load(nextAuthorityDirectory).getCertificate()));
     }
 
-    /** Gives every member and router a new key, and a certificate from the newest authority. */
+    /** Gives every node and router a new key, and a certificate from the newest authority. */
     public void reissueCertificates() throws IOException {
         CertificateAuthority authority =
                 CertificateAuthority.load(isReissuePending() ? nextAuthorityDirectory : directory);
         writeAuthorities(PemFiles.readCertificates(authorityFile));
         for (MemberConfig member : members) {
             authority.issueCertificate(member, getMemberFiles(member));
+        }
+        for (Learner learner : LearnerGenerator.readLearners(directory)) {
+            authority.issueCertificate(
+                    learner.identity().formatSubject(), learner.host(), getMemberFiles(MemberConfig.of(learner)));
         }
         for (RouterIdentity router : routers) {
             router.issueCertificate(authority, directory);
@@ -81,8 +84,7 @@ public final class CertificateRotation {
 
     private void writeAuthorities(List<X509CertificateHolder> trusted) throws IOException {
         PemFiles.writeCertificates(authorityFile, trusted);
-        for (String name : Iterables.concat(
-                Lists.transform(members, MemberConfig::name), Lists.transform(routers, RouterIdentity::name))) {
+        for (String name : ConfigGenerator.listNames(directory)) {
             // The directory may have been moved to its host.
             DurableFiles.createPrivateDirectory(directory.resolve(name));
             PemFiles.writeCertificates(new CredentialFiles(directory.resolve(name)).getAuthorityFile(), trusted);

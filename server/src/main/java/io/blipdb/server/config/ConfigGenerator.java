@@ -3,7 +3,9 @@ package io.blipdb.server.config;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
+import io.blipdb.group.Learner;
 import io.blipdb.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +44,8 @@ public final class ConfigGenerator {
         CertificateAuthority authority = CertificateAuthority.create(outputDirectory);
         new MembersFile(outputDirectory).writeMembers(members);
         for (MemberConfig member : members) {
-            writeMemberDirectory(outputDirectory, authority, member, formatConfig(member, members, settings));
+            writeNodeDirectory(
+                    outputDirectory, authority, member, "CN=" + member.name(), formatConfig(member, members, settings));
             new FoundingPermit(outputDirectory.resolve(member.name())).issue(Instant.now());
         }
     }
@@ -59,6 +62,11 @@ public final class ConfigGenerator {
                 "no member named '%s' in %s",
                 replacedName,
                 outputDirectory);
+        checkArgument(
+                LearnerGenerator.readLearners(outputDirectory).stream()
+                        .noneMatch(learner -> learner.getName().equals(added.name())),
+                "a replica or standby is already named '%s'",
+                added.name());
         members.add(added);
         // The newcomer dials the current members, so it must know at least one.
         List<MemberConfig> listedMembers = members.size() > 1
@@ -71,10 +79,11 @@ public final class ConfigGenerator {
         for (MemberConfig member : readMembers(outputDirectory)) {
             new FoundingPermit(outputDirectory.resolve(member.name())).revoke();
         }
-        writeMemberDirectory(
+        writeNodeDirectory(
                 outputDirectory,
                 CertificateAuthority.load(outputDirectory),
                 added,
+                "CN=" + added.name(),
                 formatConfig(added, listedMembers, Map.of()));
         membersFile.writeMembers(members);
         return added;
@@ -95,17 +104,27 @@ public final class ConfigGenerator {
         return new MembersFile(outputDirectory).readMembers();
     }
 
-    private static void checkAbsent(Path outputDirectory, MemberConfig member) {
+    /** Returns the names of all nodes and routers, which share the output directory and the authority. */
+    static List<String> listNames(Path outputDirectory) throws IOException {
+        return Streams.concat(
+                        readMembers(outputDirectory).stream().map(MemberConfig::name),
+                        LearnerGenerator.readLearners(outputDirectory).stream().map(Learner::getName),
+                        RouterConfigGenerator.readRouters(outputDirectory).stream()
+                                .map(RouterConfigGenerator.RouterIdentity::name))
+                .toList();
+    }
+
+    static void checkAbsent(Path outputDirectory, MemberConfig member) {
         Path file = getConfigFile(outputDirectory, member.name());
         checkArgument(!Files.exists(file), "%s already exists", file);
     }
 
-    private static void writeMemberDirectory(
-            Path outputDirectory, CertificateAuthority authority, MemberConfig member, String config)
+    static void writeNodeDirectory(
+            Path outputDirectory, CertificateAuthority authority, MemberConfig member, String subject, String config)
             throws IOException {
         CredentialFiles files = new CredentialFiles(outputDirectory.resolve(member.name()));
         DurableFiles.createPrivateDirectory(files.directory());
-        authority.issueCertificate(member, files);
+        authority.issueCertificate(subject, member.host(), files);
         PemFiles.writeCertificates(
                 files.getAuthorityFile(),
                 PemFiles.readCertificates(new CredentialFiles(outputDirectory).getAuthorityFile()));
@@ -117,7 +136,7 @@ public final class ConfigGenerator {
         DurableFiles.writeFile(getConfigFile(outputDirectory, member.name()), config);
     }
 
-    private static String formatConfig(MemberConfig local, List<MemberConfig> members, Map<String, String> settings)
+    static String formatConfig(MemberConfig local, List<MemberConfig> members, Map<String, String> settings)
             throws IOException {
         String header = Resources.toString(Resources.getResource(ConfigGenerator.class, NodeConfig.FILE_NAME), UTF_8)
                 .replace("${name}", local.name());

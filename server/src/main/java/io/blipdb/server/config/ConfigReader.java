@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
 import io.blipdb.group.GroupConfig;
+import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import io.blipdb.server.config.MemberConfig.Ports;
 import io.blipdb.server.config.NodeConfig.ResourceLimits;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -46,6 +48,10 @@ public final class ConfigReader {
             "log_retention",
             "snapshot_rate",
             "member");
+    /** With the keys that only commands write, and that the template therefore omits. */
+    private static final List<String> ALL_KEYS = Stream.concat(
+                    KEYS.stream(), Stream.of("promotion_id", "replica", "standby"))
+            .toList();
 
     private static final List<String> MEMBER_KEYS =
             List.of("id", "name", "host", "zone", "weight", "sql_port", "peer_port", "admin_port");
@@ -56,11 +62,12 @@ public final class ConfigReader {
 
     /** Throws {@link IllegalArgumentException}, naming the file and key, for an unknown key or an invalid value. */
     public static NodeConfig readConfig(Path file) throws IOException {
-        return parseFile(file, KEYS, table -> parseNode(file.toAbsolutePath().normalize(), table));
+        return parseFile(
+                file, ALL_KEYS, table -> parseNode(file.toAbsolutePath().normalize(), table));
     }
 
     static List<MemberConfig> readMembers(Path file) throws IOException {
-        return parseFile(file, KEYS, ConfigReader::parseMembers);
+        return parseFile(file, ALL_KEYS, ConfigReader::parseMembers);
     }
 
     static <T> T parseFile(Path file, List<String> knownKeys, Function<TomlTable, T> parser) throws IOException {
@@ -87,6 +94,10 @@ public final class ConfigReader {
 
     static void validateMembers(List<MemberConfig> members) {
         Member.validateAll(members.stream().map(MemberConfig::toMember).toList());
+        checkDistinctAddresses(members);
+    }
+
+    static void checkDistinctAddresses(List<MemberConfig> members) {
         Set<HostAndPort> addresses = new HashSet<>();
         for (MemberConfig member : members) {
             for (int port : List.of(
@@ -103,7 +114,7 @@ public final class ConfigReader {
 
     static List<MemberConfig> parseMembers(TomlTable table) {
         return table.getTables("member", MEMBER_KEYS).stream()
-                .map(ConfigReader::parseMember)
+                .map(member -> parseMember(member, 0, Member.ID_LIMIT - 1))
                 .toList();
     }
 
@@ -111,10 +122,15 @@ public final class ConfigReader {
         List<MemberConfig> members = parseMembers(table);
         validateMembers(members);
         String name = table.getString("name");
-        MemberConfig local = members.stream()
+        Learner learner = LearnerTables.parseLearners(table).stream()
+                .filter(listed -> listed.getName().equals(name))
+                .findFirst()
+                .orElse(null);
+        MemberConfig local = Stream.concat(Stream.ofNullable(learner).map(MemberConfig::of), members.stream())
                 .filter(member -> member.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("name '" + name + "' matches no [[member]]"));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "name '" + name + "' matches no [[member]], [[replica]] or [[standby]]"));
         Duration handoverTimeout = table.getDuration("handover_timeout", "80ms", GroupConfig.DEFAULT_HANDOVER_TIMEOUT);
         // A shorter timeout would break the promise that a blip under 2 s changes no membership.
         Duration evictionTimeout = table.getDuration("eviction_timeout", "3s", GroupConfig.DEFAULT_EVICTION_TIMEOUT);
@@ -123,6 +139,8 @@ public final class ConfigReader {
         return new NodeConfig(
                 file,
                 local,
+                learner,
+                table.getQuotedNumber("promotion_id"),
                 members,
                 table.findPath("data_dir", file).orElse(file.resolveSibling("data")),
                 table.findPath("runtime_dir", file),
@@ -161,10 +179,10 @@ public final class ConfigReader {
                 table.getDuration("warm_up_timeout", "0s", Duration.ofSeconds(60)));
     }
 
-    private static MemberConfig parseMember(TomlTable table) {
+    static MemberConfig parseMember(TomlTable table, int minId, int maxId) {
         String name = table.getString("name");
         return new MemberConfig(
-                table.getInteger("id", 0, Member.ID_LIMIT - 1)
+                table.getInteger("id", minId, maxId)
                         .orElseThrow(() -> new IllegalArgumentException("missing key 'id' for member " + name)),
                 name,
                 table.getString("host"),

@@ -2,6 +2,7 @@ package io.blipdb.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.group.LearnerIdentity;
 import io.blipdb.group.transport.tcp.PeerTls;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,19 @@ public record CredentialFiles(Path directory, String baseName) {
     public void checkEncryptionKeyPermissions() throws IOException {
         if (Files.exists(getEncryptionKeyFile())) {
             SecretFiles.checkOwnerOnly(getEncryptionKeyFile());
+        }
+    }
+
+    /** Throws unless the certificate is that of the replica or standby with {@code identity}. */
+    public void checkCertificate(LearnerIdentity identity) throws IOException {
+        String subject = PemFiles.readCertificates(getCertificateFile())
+                .getFirst()
+                .getSubject()
+                .toString();
+        if (!identity.equals(LearnerIdentity.parseSubject(subject))) {
+            throw new IOException(
+                    "%s is for %s, but the configuration needs %s; use the directory that `blipdb config add-%s` wrote, and keep its role, name, id and generation"
+                            .formatted(getCertificateFile(), subject, identity.formatSubject(), identity.role()));
         }
     }
 

@@ -3,10 +3,11 @@ package io.blipdb.server.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import java.util.regex.Pattern;
 
-/** One {@code [[member]]} table. */
+/** One {@code [[member]]} table, or the same fields of a replica or standby. */
 public record MemberConfig(int id, String name, String host, String zone, int weight, Ports ports) {
     public static final String DEFAULT_ZONE = "default";
 
@@ -53,5 +54,15 @@ public record MemberConfig(int id, String name, String host, String zone, int we
 
     public HostAndPort getAdminAddress() {
         return HostAndPort.fromParts(host, ports.admin());
+    }
+
+    public static MemberConfig of(Learner learner) {
+        return new MemberConfig(
+                learner.getId(),
+                learner.getName(),
+                learner.host(),
+                learner.zone(),
+                0,
+                new Ports(learner.sqlPort(), learner.peerPort(), learner.adminPort()));
     }
 }

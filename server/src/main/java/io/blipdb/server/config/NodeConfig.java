@@ -1,6 +1,9 @@
 package io.blipdb.server.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.blipdb.group.GroupConfig;
+import io.blipdb.group.Learner;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.HeapBudget;
@@ -12,11 +15,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** The content of one {@code blipdb.toml}. All paths are absolute. */
+/**
+ * The content of one {@code blipdb.toml}. All paths are absolute.
+ *
+ * @param learner the local node, if it is a replica or standby
+ * @param promotionId see {@link GroupConfig#promotionId}
+ */
 public record NodeConfig(
         Path file,
         MemberConfig local,
+        @Nullable Learner learner,
+        long promotionId,
         List<MemberConfig> members,
         Path dataDirectory,
         Optional<Path> runtimeDirectory,
@@ -29,6 +40,10 @@ public record NodeConfig(
         SqlSettings sql,
         ResourceLimits limits) {
     public static final String FILE_NAME = "blipdb.toml";
+
+    public NodeConfig {
+        checkArgument(learner == null || archiveLocation.isEmpty(), "only a member can have an archive_dir");
+    }
 
     /** Settings for client connections. */
     public record SqlSettings(
@@ -73,7 +88,7 @@ public record NodeConfig(
                 startMode,
                 HeapBudget.PROCESS.getGroupBufferLimits(),
                 VersionRange.SUPPORTED,
-                null,
-                0);
+                learner,
+                promotionId);
     }
 }

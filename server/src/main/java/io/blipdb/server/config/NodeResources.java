@@ -18,8 +18,9 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
     /** The data directory of {@code config} must exist. */
     public static NodeResources detect(NodeConfig config) throws IOException {
         int nodeCount = (int) config.members().stream()
-                .filter(member -> isColocated(member, config.local()))
-                .count();
+                        .filter(member -> isColocated(member, config.local()))
+                        .count()
+                + (config.learner() == null ? 0 : 1);
         // The JVM's figures respect CPU affinity and container limits.
         int availableCoreCount = Runtime.getRuntime().availableProcessors();
         long totalMemoryBytes =

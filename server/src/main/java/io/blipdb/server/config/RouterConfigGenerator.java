@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Writes the relocatable directory of a router. Nodes trust its certificate's authority, so none has to restart. */
 public final class RouterConfigGenerator {
@@ -40,19 +41,23 @@ public final class RouterConfigGenerator {
 
     /** Returns the configuration file. */
     public static Path generateRouter(
-            Path outputDirectory, String name, String zone, HostAndPort listenAddress, HostAndPort adminAddress)
+            Path outputDirectory,
+            String name,
+            String zone,
+            HostAndPort listenAddress,
+            HostAndPort adminAddress,
+            List<RouterConfig.Pool> pools)
             throws IOException {
         MemberConfig.checkName("router name", name);
         MemberConfig.checkName("zone", zone);
         checkArgument(!listenAddress.equals(adminAddress), "--listen and --admin-listen are both %s", listenAddress);
+        RouterConfig.checkPools(listenAddress, adminAddress, pools);
         List<MemberConfig> members = ConfigGenerator.readMembers(outputDirectory);
         ConfigGenerator.checkNoRotation(outputDirectory);
         Path directory = outputDirectory.resolve(name);
         checkArgument(!Files.exists(directory), "%s already exists", directory);
         checkArgument(
-                members.stream().noneMatch(member -> member.name().equals(name))
-                        && readRouters(outputDirectory).stream()
-                                .noneMatch(router -> router.name().equals(name)),
+                !ConfigGenerator.listNames(outputDirectory).contains(name),
                 "a member or router is already named '%s'",
                 name);
         CertificateAuthority authority = CertificateAuthority.load(outputDirectory);
@@ -65,7 +70,14 @@ public final class RouterConfigGenerator {
                         Resources.getResource(RouterConfigGenerator.class, RouterConfig.FILE_NAME), UTF_8)
                 .formatted(name, zone, listenAddress, adminAddress);
         Path file = directory.resolve(RouterConfig.FILE_NAME);
-        DurableFiles.writeFile(file, header + ConfigGenerator.formatMembers(members));
+        DurableFiles.writeFile(
+                file,
+                header
+                        + ConfigGenerator.formatMembers(members)
+                        + pools.stream()
+                                .map(pool -> "\n[[pool]]\nname = \"%s\"\nlisten = \"%s\"\n"
+                                        .formatted(pool.name(), pool.listenAddress()))
+                                .collect(Collectors.joining()));
         Path routersFile = outputDirectory.resolve(ROUTERS_FILE_NAME);
         String listedRouters = Files.exists(routersFile) ? Files.readString(routersFile) : "";
         DurableFiles.writeFile(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +107,21 @@ final class TomlTable {
                 .valueStream()
                 .map(element -> new TomlTable(element, knownKeys))
                 .toList();
+    }
+
+    /** Like {@link #getTables}, but there may be none. */
+    List<TomlTable> findTables(String key, List<String> knownKeys) {
+        return table.has(key) ? getTables(key, knownKeys) : List.of();
+    }
+
+    /** Returns an id that a command has written, or 0 if there is none. */
+    long getQuotedNumber(String key) {
+        Long value = Longs.tryParse(getString(key, "0"));
+        if (value == null || value < 0) {
+            throw new IllegalArgumentException(
+                    "%s must be the quoted number that blipdb wrote, got %s".formatted(key, table.path(key)));
+        }
+        return value;
     }
 
     private OptionalLong getQuantity(String key, String min, Map<String, Long> factorByUnit) {

@@ -5,8 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.Learner;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.server.config.ConfigGenerator;
 import io.blipdb.server.config.ConfigReader;
+import io.blipdb.server.config.LearnerGenerator;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberConfig.Ports;
 import io.blipdb.server.config.NodeConfig;
@@ -18,8 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 
@@ -36,8 +41,13 @@ public final class LocalCluster implements Closeable {
 
     private final List<LocalNode> nodes;
 
-    private LocalCluster(List<LocalNode> nodes) {
-        this.nodes = List.copyOf(nodes);
+    private final List<LocalNode> learners = new CopyOnWriteArrayList<>();
+
+    private LocalCluster(List<LocalNode> allNodes) {
+        nodes = allNodes.stream()
+                .filter(node -> node.getConfig().learner() == null)
+                .toList();
+        allNodes.stream().filter(node -> node.getConfig().learner() != null).forEach(learners::add);
     }
 
     /**
@@ -94,13 +104,52 @@ public final class LocalCluster implements Closeable {
         return index * ZONE_COUNT / nodeCount;
     }
 
-    /** Returns the nodes in the order of their member ids. */
+    /** Returns the members in the order of their ids. */
     public List<LocalNode> getNodes() {
         return nodes;
     }
 
+    public List<LocalNode> getLearners() {
+        return List.copyOf(learners);
+    }
+
+    /** Returns the members, and then the replicas. */
+    public List<LocalNode> getServingNodes() {
+        return getAllNodes().stream().filter(node -> !node.isStandby()).toList();
+    }
+
+    /** Returns the members, and then the replicas and standbys. */
+    public List<LocalNode> getAllNodes() {
+        return Stream.concat(nodes.stream(), learners.stream()).toList();
+    }
+
+    /** Generates a replica or standby on free loopback ports. {@code options} are like ",pool=reports". Starts nothing. */
+    public LocalNode addLearner(LearnerRole role, String name, String options) throws IOException {
+        return addLearner(role, name + "=127.0.0.1" + options, FreePorts.findPorts(), Map.of());
+    }
+
+    /** Generates a replica or standby with the timeouts of the first member. Starts nothing. */
+    public LocalNode addLearner(LearnerRole role, String specification, Ports ports, Map<String, String> settings)
+            throws IOException {
+        NodeConfig first = nodes.getFirst().getConfig();
+        Path directory = first.file().resolveSibling("..").normalize();
+        Map<String, String> allSettings = new HashMap<>(settings);
+        allSettings.put("handover_timeout", formatDuration(first.handoverTimeout()));
+        allSettings.put("eviction_timeout", formatDuration(first.evictionTimeout()));
+        allSettings.put("warm_up_timeout", formatDuration(first.sql().warmUpTimeout()));
+        Learner learner = LearnerGenerator.generateLearner(
+                directory,
+                role,
+                "%s,sql_port=%d,peer_port=%d,admin_port=%d"
+                        .formatted(specification, ports.sql(), ports.peer(), ports.admin()),
+                allSettings);
+        learners.add(
+                new LocalNode(ConfigReader.readConfig(ConfigGenerator.getConfigFile(directory, learner.getName()))));
+        return learners.getLast();
+    }
+
     public LocalNode getNode(String name) {
-        return nodes.stream()
+        return getAllNodes().stream()
                 .filter(node -> node.getName().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no node named '" + name + "'"));
@@ -112,7 +161,7 @@ public final class LocalCluster implements Closeable {
 
     /** Starts the nodes that are not running and waits until all are ready. Fails as soon as one exits. */
     public void start() throws IOException {
-        for (LocalNode node : nodes) {
+        for (LocalNode node : getAllNodes()) {
             node.start();
         }
         runOnAllNodes(node -> node.awaitReady(READY_TIMEOUT));
@@ -134,6 +183,10 @@ public final class LocalCluster implements Closeable {
         kill();
     }
 
+    private static String formatDuration(Duration duration) {
+        return "\"%dms\"".formatted(duration.toMillis());
+    }
+
     private static List<Path> listConfigFiles(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             return List.of();
@@ -147,7 +200,7 @@ public final class LocalCluster implements Closeable {
 
     private void runOnAllNodes(NodeAction action) throws IOException {
         List<ListenableFuture<LocalNode>> results = new ArrayList<>();
-        for (LocalNode node : nodes) {
+        for (LocalNode node : getAllNodes()) {
             results.add(Futures.submit(
                     () -> {
                         action.run(node);

@@ -96,12 +96,17 @@ public abstract sealed class LocalProcess permits LocalNode, LocalRouter {
         child = process;
     }
 
+    /** Throws with the reason unless the process does its job. */
+    public void checkReady() throws IOException {
+        getAdminClient().fetchText("/ready");
+    }
+
     /** Waits until the process serves clients. Throws with the end of its output if it exits or the timeout expires. */
     public void awaitReady(Duration timeout) throws IOException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             try {
-                getAdminClient().fetchText("/ready");
+                checkReady();
                 return;
             } catch (IOException e) {
                 checkRunning();

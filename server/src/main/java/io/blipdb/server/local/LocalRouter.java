@@ -31,12 +31,19 @@ public final class LocalRouter extends LocalProcess {
     /** Generates a router on 127.0.0.1 for the cluster in {@code clusterDirectory}. Starts nothing. */
     public static LocalRouter create(Path clusterDirectory, String name, int sqlPort, int adminPort)
             throws IOException {
+        return create(clusterDirectory, name, sqlPort, adminPort, List.of());
+    }
+
+    public static LocalRouter create(
+            Path clusterDirectory, String name, int sqlPort, int adminPort, List<RouterConfig.Pool> pools)
+            throws IOException {
         return new LocalRouter(RouterConfig.read(RouterConfigGenerator.generateRouter(
                 clusterDirectory,
                 name,
                 MemberConfig.DEFAULT_ZONE,
                 HostAndPort.fromParts("127.0.0.1", sqlPort),
-                HostAndPort.fromParts("127.0.0.1", adminPort))));
+                HostAndPort.fromParts("127.0.0.1", adminPort),
+                pools)));
     }
 
     /** Generates a router on free ports. Starts nothing. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.blipdb.group.transport.LinkState;
 import io.blipdb.mysql.RequestStatistics;
 import io.blipdb.replication.metrics.Stage;
+import io.blipdb.server.monitor.NodeStatus.LearnerState;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -15,6 +16,7 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Quantiles;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.HistogramIterationValue;
@@ -22,6 +24,7 @@ import org.HdrHistogram.HistogramIterationValue;
 /** The Prometheus metrics of one node. */
 final class Metrics {
     private static final double MICROS_PER_SECOND = 1e6;
+    private static final double MILLIS_PER_SECOND = 1e3;
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Counter blips = Counter.builder()
@@ -62,7 +65,7 @@ final class Metrics {
         addGauge(
                 "view_members",
                 "Members of the last known view.",
-                node -> node.group().view().memberIds().size());
+                node -> node.group().view().listIdsWithoutReplicas().size());
         addGauge(
                 "reachable_members",
                 "Members that this node has a route to, including itself.",
@@ -104,6 +107,23 @@ final class Metrics {
                 this::collectLags,
                 "member",
                 "zone");
+        addLabeledGauge("node_role", "1, with this node's role and pool.", this::collectRole, "role", "pool");
+        addLearnerGauge(
+                "replica_lag_seconds",
+                "How long the replica or standby takes to apply a commit.",
+                state -> (double) state.lagMillis() / MILLIS_PER_SECOND);
+        addLabeledGauge(
+                "replica_max_lag_seconds",
+                "The highest blipdb_replica_lag_seconds, or 0.",
+                callback -> callback.call((double) sources.observations().get().toStatus().learners().stream()
+                                .mapToLong(LearnerState::lagMillis)
+                                .max()
+                                .orElse(0)
+                        / MILLIS_PER_SECOND));
+        addLearnerGauge(
+                "replica_reachable",
+                "1 if the replica or standby has a member as its upstream.",
+                state -> state.reachable() ? 1 : 0);
         addLabeledGauge(
                 "link_up",
                 "1 if the direct link is stable; absent if the receiver is unreachable.",
@@ -189,6 +209,31 @@ final class Metrics {
                     Quantiles.EMPTY,
                     stage.getName());
         }
+    }
+
+    private void addLearnerGauge(String name, String help, ToDoubleFunction<LearnerState> value) {
+        addLabeledGauge(
+                name,
+                help,
+                callback -> sources.observations()
+                        .get()
+                        .toStatus()
+                        .learners()
+                        .forEach(state -> callback.call(
+                                value.applyAsDouble(state),
+                                state.node().name(),
+                                state.role(),
+                                state.pool(),
+                                state.node().zone())),
+                "replica",
+                "role",
+                "pool",
+                "zone");
+    }
+
+    private void collectRole(GaugeWithCallback.Callback callback) {
+        Observation node = sources.observations().get();
+        callback.call(1, node.getRole(), node.getPool());
     }
 
     private void collectLags(GaugeWithCallback.Callback callback) {

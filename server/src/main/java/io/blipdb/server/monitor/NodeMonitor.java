@@ -89,6 +89,11 @@ public final class NodeMonitor implements Closeable {
         if (!status.ready() || !status.obstacle().isEmpty()) {
             return Optional.of(status.obstacle());
         }
+        if (status.learners().stream()
+                .anyMatch(state -> state.node().name().equals(status.name())
+                        && state.lagMillis() > SymptomDetector.MAX_LAG_MILLIS)) {
+            return Optional.of(Symptom.Kind.LAGGING.label);
+        }
         return Optional.ofNullable(symptomsByMember.get(status.name())).map(labels -> String.join(", ", labels));
     }
 

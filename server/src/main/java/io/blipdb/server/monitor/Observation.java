@@ -1,19 +1,27 @@
 package io.blipdb.server.monitor;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.GroupStatus.LearnerStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
+import io.blipdb.group.Learner;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkState;
 import io.blipdb.group.transport.Topology;
 import io.blipdb.replication.ReplicationStatus;
+import io.blipdb.server.monitor.NodeStatus.LearnerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a node's layers at one moment. */
 public record Observation(
         Member local,
+        @Nullable Learner learner,
         GroupStatus group,
         ReplicationStatus replication,
         Topology topology,
@@ -29,7 +37,19 @@ public record Observation(
 
     /** Returns whether the node refuses clients because of an operator's procedure, which is no blip. */
     boolean isInMaintenance() {
-        return isDraining || replication.state() == ReplicationStatus.State.AWAITING_UPGRADE;
+        return isDraining || isStandby() || replication.state() == ReplicationStatus.State.AWAITING_UPGRADE;
+    }
+
+    boolean isStandby() {
+        return learner != null && learner.hasRole(LearnerRole.STANDBY);
+    }
+
+    String getRole() {
+        return learner == null ? "member" : learner.identity().role().toString();
+    }
+
+    String getPool() {
+        return learner == null ? Learner.DEFAULT_POOL : learner.pool();
     }
 
     long getCounter(String name) {
@@ -39,9 +59,8 @@ public record Observation(
     /** Returns an empty string while no sequencer is known or reachable. */
     String getSequencerName() {
         return group.members().stream()
-                .map(MemberStatus::member)
-                .filter(member -> member.id() == group.sequencerId() && topology.isReachable(member.id()))
-                .map(Member::name)
+                .filter(status -> status.member().id() == group.sequencerId() && isReachable(status))
+                .map(status -> status.member().name())
                 .findFirst()
                 .orElse("");
     }
@@ -57,12 +76,17 @@ public record Observation(
                 // Without a quorum, the others may have elected another one.
                 group.primary() && group.waitingReason().isEmpty() ? getSequencerName() : "",
                 group.committedSeqno(),
-                group.members().stream().map(this::describeMember).toList());
+                group.members().stream().map(this::describeMember).toList(),
+                getRole(),
+                group.learners().stream().map(this::describeLearner).toList());
     }
 
     private String describeObstacle() {
         if (isDraining) {
             return "shutting down";
+        }
+        if (isStandby() && group.waitingReason().isEmpty()) {
+            return NodeStatus.FOLLOWING_STANDBY;
         }
         return switch (replication.state()) {
             case RECEIVING_FULL_COPY ->
@@ -90,12 +114,29 @@ public record Observation(
                         names.isEmpty() ? "now" : "once these members of an earlier release are stopped: " + names);
     }
 
+    /** A learner is outside the members' topology, and knows whom its upstream hears. */
+    private boolean isReachable(MemberStatus status) {
+        return learner == null ? topology.isReachable(status.member().id()) : status.reachable();
+    }
+
+    private LearnerState describeLearner(LearnerStatus status) {
+        Learner node = status.learner();
+        return new LearnerState(
+                node.toMember(),
+                node.identity().role().toString(),
+                node.pool(),
+                group.view().memberIds().contains(node.getId()),
+                status.reachable(),
+                status.appliedSeqno(),
+                NANOSECONDS.toMillis(status.lagNanos()));
+    }
+
     private NodeStatus.MemberState describeMember(MemberStatus status) {
         Member member = status.member();
-        boolean isReachable = topology.isReachable(member.id());
+        boolean isReachable = isReachable(status);
         Map<String, LinkState> incomingLinks = new LinkedHashMap<>();
         for (MemberStatus sender : group.members()) {
-            if (isReachable && sender.member().id() != member.id()) {
+            if (isReachable && learner == null && sender.member().id() != member.id()) {
                 incomingLinks.put(
                         sender.member().name(),
                         topology.getLinkState(sender.member().id(), member.id()));

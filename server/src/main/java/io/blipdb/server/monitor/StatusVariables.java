@@ -19,6 +19,8 @@ public final class StatusVariables {
         Map<String, String> variables = new TreeMap<>();
         replication.counters().forEach((name, value) -> variables.put("blipdb_" + name, value.toString()));
         variables.put("blipdb_node_name", observation.local().name());
+        variables.put("blipdb_node_role", observation.getRole());
+        variables.put("blipdb_node_pool", observation.getPool());
         variables.put("blipdb_sequencer", observation.getSequencerName());
         variables.put("blipdb_cluster_version", Integer.toString(group.clusterVersion()));
         variables.put("blipdb_epoch", Long.toString(group.epoch()));
@@ -46,7 +48,7 @@ public final class StatusVariables {
 
     private static long countComponentMembers(GroupStatus group) {
         return group.primary()
-                ? group.view().memberIds().size()
+                ? group.view().listIdsWithoutReplicas().size()
                 : group.members().stream()
                         .filter(GroupStatus.MemberStatus::reachable)
                         .count();

@@ -53,6 +53,12 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
     }
 
     @Override
+    public void removeLearner(String name) {
+        group.removeLearner(name).join();
+        LOGGER.info("Removed {}, and revoked its certificate", name);
+    }
+
+    @Override
     public void confirmDisk() {
         group.confirmDisk().join();
     }

@@ -71,6 +71,9 @@ public final class Node {
         NativeMemoryTrimmer.startThread(resources.memoryBytes());
         HeapSizer.setTargetBytes(resources.getHeapTargetBytes());
         // Credentials are read first, so that a bad one stops the node before it joins a view.
+        if (config.learner() != null) {
+            config.getCredentials().checkCertificate(config.learner().identity());
+        }
         SqlEngineOptions engineOptions = createEngineOptions(config, resources);
         Function<ChannelService, MySqlServerOptions> serverOptions = loadServerOptions(config, resources);
         Timeline timeline = new Timeline();
@@ -100,13 +103,16 @@ public final class Node {
                         replica.getTransactionManager(), layers.getBinaryLogWriter(), passwordCipher));
         closer.register(engine::close);
         engine.startBackgroundTasks();
-        Follower follower = Follower.start(
-                replica.getTransactionManager(),
-                engine.createApplierSessionFactory(),
-                passwordCipher,
-                config.local().name(),
-                () -> runtime.getGroup().getStatus().clusterId());
-        closer.register(follower::close);
+        // A slow replica must not delay the transactions of a source.
+        if (config.learner() == null) {
+            Follower follower = Follower.start(
+                    replica.getTransactionManager(),
+                    engine.createApplierSessionFactory(),
+                    passwordCipher,
+                    config.local().name(),
+                    () -> runtime.getGroup().getStatus().clusterId());
+            closer.register(follower::close);
+        }
         replica.getChannels()
                 .setLocalAddress(config.local().host(), config.local().ports().sql());
         sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));
@@ -181,6 +187,7 @@ public final class Node {
     private Observation observeLayers() {
         return new Observation(
                 config.local().toMember(),
+                config.learner(),
                 runtime.getGroup().getStatus(),
                 replica.getTransactionManager().getStatus(),
                 runtime.getTopology(),

@@ -177,6 +177,10 @@ public final class OfflineRecovery {
     }
 
     private static DataLayers openLayers(NodeConfig config) throws IOException {
+        checkArgument(
+                config.learner() == null,
+                "%s is a replica or standby, and only a member can be the origin of a cluster; for a standby, see `blipdb standby promote`",
+                config.local().name());
         checkUser(config);
         return new DataLayers(config);
     }

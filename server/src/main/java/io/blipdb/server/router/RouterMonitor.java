@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import io.blipdb.router.core.RouterCounter;
 import io.blipdb.router.core.RouterStatus;
 import io.blipdb.router.core.RouterStatus.ChannelStatus;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.server.admin.AdminServer;
 import io.blipdb.server.admin.Response;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -60,6 +61,14 @@ final class RouterMonitor implements AdminServer.Endpoint {
                                 .max()
                                 .orElse(0)
                         / NANOS_PER_SECOND);
+        GaugeWithCallback.builder()
+                .name(PREFIX + "pool_healthy_nodes")
+                .help("Nodes of the pool that take new sessions.")
+                .labelNames("pool")
+                .callback(callback -> threads.stream()
+                        .collect(Collectors.groupingBy(RouterStatus::poolName))
+                        .forEach((pool, statuses) -> callback.call((double) countHealthyNodes(statuses), pool)))
+                .register(registry);
         JvmMemoryMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
     }
@@ -78,6 +87,7 @@ final class RouterMonitor implements AdminServer.Endpoint {
 
     private Optional<String> findReadinessFailure() {
         return statusSource.get().stream()
+                        .filter(status -> status.poolName().equals(NodeDirectory.DEFAULT_POOL))
                         .allMatch(status -> status.channels().stream().anyMatch(ChannelStatus::isHealthy))
                 ? Optional.empty()
                 : Optional.of("no node of the primary component is reachable");
@@ -86,6 +96,15 @@ final class RouterMonitor implements AdminServer.Endpoint {
     private synchronized Response scrapeMetrics() throws IOException {
         threads = statusSource.get();
         return Response.ofMetrics(registry);
+    }
+
+    private static long countHealthyNodes(List<RouterStatus> statuses) {
+        return statuses.stream()
+                .flatMap(status -> status.channels().stream())
+                .filter(ChannelStatus::isHealthy)
+                .map(ChannelStatus::nodeName)
+                .distinct()
+                .count();
     }
 
     private double sumThreads(ToLongFunction<RouterStatus> value) {

@@ -45,8 +45,11 @@ function renderSummary(status, { trafficByMember }, routers) {
   const createFigure = ([label, value, isBad]) =>
     createHtml("div", {}, createHtml("dt", {}, label), createHtml("dd", { class: isBad ? "bad" : "" }, value));
   setContent("summary", ...figures.map(createFigure));
-  const scope = reports.length === memberCount ? "all" : `only ${reports.length} of ${memberCount}`;
-  setContent("scope", `The last second on ${scope} members. Latency runs from a request's arrival at its node.`);
+  const replicaCount = status.learners.filter((state) => state.inView).length;
+  const nodeCount = memberCount + replicaCount;
+  const scope = reports.length === nodeCount ? "all" : `only ${reports.length} of ${nodeCount}`;
+  const nodeKind = replicaCount > 0 ? "members and replicas" : "members";
+  setContent("scope", `The last second on ${scope} ${nodeKind}. Latency runs from a request's arrival at its node.`);
 }
 
 /** Returns how many working voters, the heaviest first, can fail before the quorum is lost; -1 if it already is. */
@@ -130,6 +133,39 @@ function renderMembers(status, { symptomsByMember, trafficByMember }) {
   renderTable("links", [[""], ...states.map((state) => [state.member.name])], states.map(createLinkRow));
 }
 
+function createLearnerBadge(state) {
+  if (!state.reachable) return createBadge("bad", "unreachable");
+  return state.inView || state.role === "standby" ? createBadge("good", state.role) : createBadge("warning", "catching up");
+}
+
+function renderLearners({ learners }, { trafficByMember }) {
+  const createLearnerRow = (state) => {
+    const traffic = trafficByMember[state.node.name];
+    return [
+      state.node.name,
+      state.node.zone,
+      state.node.host,
+      createLearnerBadge(state),
+      state.pool || UNKNOWN,
+      traffic ? formatNumber(traffic.requestsPerSecond) : UNKNOWN,
+      traffic ? formatLatency(traffic.requestP99Micros) : UNKNOWN,
+      formatMicros(1000 * state.lagMillis),
+    ];
+  };
+  const columns = [
+    ["Name"],
+    ["Zone", "optional"],
+    ["Host", "optional"],
+    ["State"],
+    ["Pool"],
+    ["Requests/s", "number"],
+    ["p99", "number optional"],
+    ["Lag", "number"],
+  ];
+  document.getElementById("learner-section").hidden = learners.length === 0;
+  renderTable("learners", columns, learners.map(createLearnerRow));
+}
+
 /** Returns, for each router, the reports of the members that it is connected to. */
 function groupRouters({ trafficByMember }) {
   const reportsByRouter = new Map();
@@ -140,8 +176,10 @@ function groupRouters({ trafficByMember }) {
   return [...reportsByRouter.keys()].toSorted().map((key) => reportsByRouter.get(key));
 }
 
-function renderRouters({ trafficByMember }, routers) {
-  const memberCount = Object.keys(trafficByMember).length;
+function renderRouters({ learners }, { trafficByMember }, routers) {
+  // A router connects only to the pools for which it has a port.
+  const isOptional = (name) => learners.some((state) => state.node.name === name && state.pool !== "default");
+  const memberCount = Object.keys(trafficByMember).filter((name) => !isOptional(name)).length;
   const createRouterRow = (reports) => {
     const nodeCount = reports.filter((report) => !report.silent).length;
     return [
@@ -149,7 +187,7 @@ function renderRouters({ trafficByMember }, routers) {
       reports[0].host,
       nodeCount === 0
         ? createBadge("bad", "silent")
-        : createBadge(nodeCount < memberCount ? "warning" : "good", `${nodeCount} of ${memberCount}`),
+        : createBadge(nodeCount < memberCount ? "warning" : "good", `${nodeCount} of ${Math.max(nodeCount, memberCount)}`),
       formatNumber(sumField(reports, "sessionCount")),
       formatNumber(sumField(reports, "requestsPerSecond")),
     ];
@@ -190,7 +228,8 @@ async function refreshPage() {
     setContent("degradation", describeDegradation(status, activity));
     renderSummary(status, activity, routers);
     renderMembers(status, activity);
-    renderRouters(activity, routers);
+    renderLearners(status, activity);
+    renderRouters(status, activity, routers);
     renderCharts(history.samples, [...history.events, ...activity.openBlips]);
     renderEvents(activity.openBlips, history.events);
     document.querySelector("main").classList.remove("stale");

@@ -194,7 +194,7 @@ class BlipTrackerTest {
                 createMember(0, "a", Condition.HEALTHY, Map.of("b", link)),
                 createMember(1, "b", conditionOfB, Map.of()),
                 createMember(2, "c", conditionOfC, Map.of()));
-        return new NodeStatus("a", isReady, "", 1, 1, epoch, "a", seqno, members);
+        return new NodeStatus("a", isReady, "", 1, 1, epoch, "a", seqno, members, "member", List.of());
     }
 
     private MemberState createMember(int id, String name, Condition condition, Map<String, LinkState> links) {

@@ -3,6 +3,7 @@ package io.blipdb.testkit.fault;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.blipdb.bench.client.Target;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.SecretFiles;
 import io.blipdb.server.local.CpuAffinity;
@@ -37,7 +38,7 @@ public record BlipDbLauncher(Path logDirectory, int routerCount) implements Clus
 
     @Override
     public ClusterUnderTest startCluster(TestHosts hosts, boolean separateVolumes) throws IOException {
-        LocalCluster cluster = startNodes(hosts, separateVolumes, LOG_RETENTION);
+        LocalCluster cluster = startNodes(hosts, LearnerCounts.NONE, separateVolumes, LOG_RETENTION);
         return describeCluster(cluster).withRouters(startRouters(hosts, cluster));
     }
 
@@ -57,11 +58,13 @@ public record BlipDbLauncher(Path logDirectory, int routerCount) implements Clus
     }
 
     /** Like {@link #startCluster}, but returns nodes that can be killed and started again. */
-    public LocalCluster startNodes(TestHosts hosts, boolean separateVolumes, String logRetention) throws IOException {
+    public LocalCluster startNodes(
+            TestHosts hosts, LearnerCounts learners, boolean separateVolumes, String logRetention) throws IOException {
         int nodeCount = hosts.getNodeCount();
-        List<MemberConfig> members = IntStream.range(0, nodeCount)
+        int memberCount = nodeCount - learners.getTotal();
+        List<MemberConfig> members = IntStream.range(0, memberCount)
                 .mapToObj(index -> LocalCluster.createMember(
-                        index, nodeCount, hosts.getNetwork().getAddress(index), MemberConfig.Ports.DEFAULT))
+                        index, memberCount, hosts.getNetwork().getAddress(index), MemberConfig.Ports.DEFAULT))
                 .toList();
         Map<String, String> settings = Map.of(
                 "log_retention",
@@ -70,8 +73,18 @@ public record BlipDbLauncher(Path logDirectory, int routerCount) implements Clus
                 "\"" + computeMemoryGibibytes(nodeCount) + "GiB\"");
         LocalCluster cluster = LocalCluster.create(
                 hosts.getDirectory().resolve("cluster"), members, SecretFiles.generateSecret(), settings);
+        for (int index = 0; index < learners.getTotal(); index++) {
+            LearnerRole role = index < learners.replicaCount() ? LearnerRole.REPLICA : LearnerRole.STANDBY;
+            String specification = "%s%d=%s,zone=%s"
+                    .formatted(
+                            role,
+                            index + 1,
+                            hosts.getNetwork().getAddress(memberCount + index),
+                            members.get(index % memberCount).zone());
+            var _ = cluster.addLearner(role, specification, MemberConfig.Ports.DEFAULT, settings);
+        }
         for (int index = 0; index < nodeCount; index++) {
-            LocalNode node = cluster.getNodes().get(index);
+            LocalNode node = cluster.getAllNodes().get(index);
             node.setCommandPrefix(hosts.getCommandPrefix(index));
             if (separateVolumes) {
                 hosts.mountVolume(index, node.getConfig().dataDirectory());
@@ -79,7 +92,7 @@ public record BlipDbLauncher(Path logDirectory, int routerCount) implements Clus
         }
         hosts.registerTeardown(() -> {
             cluster.kill();
-            saveLogs(cluster.getNodes());
+            saveLogs(cluster.getAllNodes());
         });
         cluster.start();
         return cluster;
@@ -88,10 +101,10 @@ public record BlipDbLauncher(Path logDirectory, int routerCount) implements Clus
     /** Returns the endpoints, root account and processes of a running local cluster. */
     public static ClusterUnderTest describeCluster(LocalCluster cluster) throws IOException {
         List<Long> processIds = new ArrayList<>();
-        for (LocalNode node : cluster.getNodes()) {
+        for (LocalNode node : cluster.getServingNodes()) {
             processIds.add(node.getPid());
         }
-        List<HostAndPort> endpoints = cluster.getNodes().stream()
+        List<HostAndPort> endpoints = cluster.getServingNodes().stream()
                 .map(node -> node.getMember().getSqlAddress())
                 .toList();
         return new ClusterUnderTest(

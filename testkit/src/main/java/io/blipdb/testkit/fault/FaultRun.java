@@ -92,22 +92,26 @@ public record FaultRun(
     /** Starts {@code fault}; closing the result heals it. */
     public static Closeable startFault(TestHosts hosts, ClusterUnderTest cluster, FaultType fault, int targetIndex)
             throws IOException {
+        return startFault(hosts, cluster.processIds(), fault, targetIndex);
+    }
+
+    /** The fault is confined to the first hosts, which run {@code processIds}, and to the links among them. */
+    public static Closeable startFault(TestHosts hosts, List<Long> processIds, FaultType fault, int targetIndex)
+            throws IOException {
         return switch (fault) {
-            case PAUSE -> TestHosts.pauseProcess(cluster.processIds().get(targetIndex));
+            case PAUSE -> TestHosts.pauseProcess(processIds.get(targetIndex));
             case CPU_STARVATION ->
-                TestHosts.starveProcess(
-                        hosts.getCores().getNodeCores(targetIndex),
-                        cluster.processIds().get(targetIndex));
+                TestHosts.starveProcess(hosts.getCores().getNodeCores(targetIndex), processIds.get(targetIndex));
             case DISK_STALL -> hosts.stallDisk(targetIndex);
             case HOST_ISOLATION -> {
                 Closer repairs = Closer.create();
-                repairs.register(startFault(hosts, cluster, FaultType.NODE_ISOLATION, targetIndex));
+                repairs.register(startFault(hosts, processIds, FaultType.NODE_ISOLATION, targetIndex));
                 repairs.register(hosts.getNetwork().cutClientLink(targetIndex));
                 yield repairs;
             }
             default -> {
                 hosts.getNetwork()
-                        .dropPackets(fault.selectLinks(hosts.getNodeCount(), targetIndex), fault.getLossPercent());
+                        .dropPackets(fault.selectLinks(processIds.size(), targetIndex), fault.getLossPercent());
                 yield hosts.getNetwork()::healLinks;
             }
         };

@@ -50,9 +50,9 @@ public final class LocalRouters implements Closeable {
 
     /** Returns one address per node, for the clients that would connect to that node if there were no routers. */
     public List<HostAndPort> listClientEndpoints() {
-        return IntStream.range(0, cluster.getNodes().size())
+        return IntStream.range(0, cluster.getServingNodes().size())
                 .mapToObj(index -> routers.isEmpty()
-                        ? cluster.getNodes().get(index).getMember().getSqlAddress()
+                        ? cluster.getServingNodes().get(index).getMember().getSqlAddress()
                         : routers.get(index % routers.size()).getConfig().listenAddress())
                 .toList();
     }

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.blipdb.testkit.fault.ClusterOptions;
+import io.blipdb.testkit.fault.LearnerCounts;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.fault.Scenario;
@@ -13,6 +14,7 @@ import io.blipdb.testkit.history.workload.WorkloadType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -43,6 +45,18 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Mixin
     private ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "COUNT",
+            description = "Replicas beside the members (default: ${DEFAULT-VALUE}).")
+    private int replicaCount;
+
+    @Option(
+            names = "--standbys",
+            paramLabel = "COUNT",
+            description = "Standbys, which are promoted at the end (default: ${DEFAULT-VALUE}).")
+    private int standbyCount;
 
     @Option(names = "--clients", description = "Busy clients per workload and node (default: ${DEFAULT-VALUE}).")
     private int busyClientCount = 2;
@@ -77,14 +91,19 @@ public final class CheckCommand implements Callable<Integer> {
         int routerCount = clusterOptions.getRouterCount();
         checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
         checkArgument(busyClientCount > 0, "--clients must be positive, but is %s", busyClientCount);
+        LearnerCounts learners = new LearnerCounts(replicaCount, standbyCount);
+        scenarios = Arrays.stream(scenarios)
+                .filter(scenario -> learners.getTotal() > 0 || !scenario.needsLearner())
+                .toArray(Scenario[]::new);
+        checkArgument(scenarios.length > 0, "these --faults need --replicas or --standbys");
         System.out.printf("Checking %d nodes for %d s with seed %d%n", nodeCount, durationSeconds, seed);
         SplittableRandom random = new SplittableRandom(seed);
         Multiset<Kind> violations = EnumMultiset.create(Kind.class);
         Multiset<Scenario> injected = EnumMultiset.create(Scenario.class);
-        try (TestHosts hosts = new TestHosts(nodeCount, outputDirectory)) {
+        try (TestHosts hosts = new TestHosts(nodeCount + learners.getTotal(), outputDirectory)) {
             hosts.getNetwork().addRoundTrip(clusterOptions.getRoundTrip());
             HistoryCheck check = new HistoryCheck(
-                    hosts, routerCount, List.of(workloads), busyClientCount, random.split(), outputDirectory);
+                    hosts, learners, routerCount, List.of(workloads), busyClientCount, random.split(), outputDirectory);
             Stopwatch stopwatch = Stopwatch.createStarted();
             int failedRoundCount = 0;
             while (stopwatch.elapsed().toSeconds() < durationSeconds && failedRoundCount < MAXIMUM_FAILED_ROUND_COUNT) {
@@ -93,6 +112,9 @@ public final class CheckCommand implements Callable<Integer> {
                 if (violations.addAll(check.runRound(round))) {
                     failedRoundCount++;
                 }
+            }
+            if (standbyCount > 0) {
+                violations.addAll(check.runPromotion(standbyCount));
             }
             check.getOutcomeCounts()
                     .rowMap()

@@ -1,10 +1,12 @@
 package io.blipdb.testkit.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import io.blipdb.testkit.fault.LearnerCounts;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.history.checker.DatabaseDigest;
 import io.blipdb.testkit.history.checker.ErrorPolicy;
@@ -14,7 +16,9 @@ import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.client.HistoryClock;
 import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.Operation.Outcome;
+import io.blipdb.testkit.history.client.SqlConnection;
 import io.blipdb.testkit.history.fault.CheckedCluster;
+import io.blipdb.testkit.history.fault.PromotionScenario;
 import io.blipdb.testkit.history.fault.Scenario;
 import io.blipdb.testkit.history.fault.ScenarioRunner;
 import io.blipdb.testkit.history.workload.WorkloadType;
@@ -24,9 +28,11 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +50,8 @@ final class HistoryCheck {
             "snapshot_advances",
             "autocommit_retries");
 
+    private static final Duration PROMOTED_ROUND_DURATION = Duration.ofSeconds(5);
+
     private final CheckedCluster cluster;
     private final List<WorkloadType> workloads;
     private final int busyClientCount;
@@ -56,6 +64,7 @@ final class HistoryCheck {
 
     HistoryCheck(
             TestHosts hosts,
+            LearnerCounts learners,
             int routerCount,
             List<WorkloadType> workloads,
             int busyClientCount,
@@ -66,7 +75,7 @@ final class HistoryCheck {
         this.busyClientCount = busyClientCount;
         this.random = random;
         this.outputDirectory = outputDirectory;
-        cluster = new CheckedCluster(hosts, routerCount, outputDirectory);
+        cluster = new CheckedCluster(hosts, learners, routerCount, outputDirectory);
         faults = new ScenarioRunner(cluster, random.split(), HistoryCheck::printLine);
     }
 
@@ -102,6 +111,28 @@ final class HistoryCheck {
                 saveHistory(history);
             }
         }
+        return violations.getKinds();
+    }
+
+    /** Promotes the {@code standbyCount} standbys, checks that they have the last round's data, and runs a round on them. */
+    Multiset<Kind> runPromotion(int standbyCount) throws IOException, SQLException, InterruptedException {
+        printLine("PROMOTION");
+        Violations violations = new Violations(HistoryCheck::printLine);
+        Function<String, SqlConnection.Factory> connections =
+                new PromotionScenario(cluster, HistoryCheck::printLine).promoteStandbys(violations);
+        String lastDatabase = getDatabase(roundNumber++);
+        requireNonNull(previousDigest).checkUnchanged(connections.apply(lastDatabase), standbyCount, violations);
+        try (SqlConnection connection = connections.apply(lastDatabase).openConnection(0)) {
+            connection.executeSql("CREATE DATABASE " + getDatabase(roundNumber));
+        }
+        try (Round round = new Round(workloads, connections.apply(getDatabase(roundNumber)))) {
+            round.startClients(standbyCount, busyClientCount, random);
+            Thread.sleep(PROMOTED_ROUND_DURATION);
+            List<Operation> history = round.checkHistory(ErrorPolicy.forDirectConnections(true), violations);
+            printLine("After the promotion: %d operations, violations %s"
+                    .formatted(history.size(), violations.getKinds()));
+        }
+        var _ = DatabaseDigest.compareReplicas(connections.apply(getDatabase(roundNumber)), standbyCount, violations);
         return violations.getKinds();
     }
 

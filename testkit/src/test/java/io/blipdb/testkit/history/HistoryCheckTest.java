@@ -3,6 +3,7 @@ package io.blipdb.testkit.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.blipdb.testkit.fault.LearnerCounts;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.history.client.Operation.Outcome;
@@ -23,6 +24,7 @@ class HistoryCheckTest {
         try (TestHosts hosts = new TestHosts(3, directory)) {
             HistoryCheck check = new HistoryCheck(
                     hosts,
+                    LearnerCounts.NONE,
                     0,
                     List.of(WorkloadType.values()),
                     1,
@@ -47,6 +49,7 @@ class HistoryCheckTest {
         try (TestHosts hosts = new TestHosts(3, directory)) {
             HistoryCheck check = new HistoryCheck(
                     hosts,
+                    LearnerCounts.NONE,
                     1,
                     List.of(WorkloadType.values()),
                     1,
@@ -56,6 +59,25 @@ class HistoryCheckTest {
             assertThat(check.runRound(List.of(Scenario.REPEATED_HANDOVERS, Scenario.WIPED_DISK)))
                     .isEmpty();
             assertThat(check.getOutcomeCounts().column(Outcome.COMMITTED)).containsOnlyKeys(WorkloadType.values());
+        }
+    }
+
+    @Test
+    void historyWithAReplicaAndThePromotionOfAStandbyKeepsEveryGuarantee(@TempDir Path directory) throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "network namespaces and volumes need root");
+        try (TestHosts hosts = new TestHosts(5, directory)) {
+            HistoryCheck check = new HistoryCheck(
+                    hosts,
+                    new LearnerCounts(1, 1),
+                    0,
+                    List.of(WorkloadType.values()),
+                    1,
+                    new SplittableRandom(1),
+                    Files.createDirectories(Path.of("target", "replica-history")));
+
+            assertThat(check.runRound(List.of(Scenario.REPEATED_HANDOVERS, Scenario.REPLICA_RESTART)))
+                    .isEmpty();
+            assertThat(check.runPromotion(1)).isEmpty();
         }
     }
 }

@@ -57,7 +57,8 @@ class ConfigDurabilityTest {
                 name,
                 "east",
                 HostAndPort.fromParts("127.0.0.1", 6033),
-                HostAndPort.fromParts("127.0.0.1", 7033));
+                HostAndPort.fromParts("127.0.0.1", 7033),
+                List.of());
     }
 
     /** Returns the permissions and the content of everything below {@code root}. */

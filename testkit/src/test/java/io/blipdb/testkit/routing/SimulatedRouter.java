@@ -5,6 +5,7 @@ import io.blipdb.router.core.RouterCore;
 import io.blipdb.router.protocol.FrameListener;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.testkit.simulation.environment.Gate;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedThread;
@@ -45,7 +46,8 @@ final class SimulatedRouter {
             }
         };
         core = new RouterCore(
-                new RouterCore.Options("zone", nodes, 2, MAX_CONNECTIONS, MEMORY_LIMIT_BYTES),
+                new RouterCore.Options(
+                        "zone", nodes, 2, MAX_CONNECTIONS, MEMORY_LIMIT_BYTES, NodeDirectory.DEFAULT_POOL),
                 this::dialNode,
                 ticker,
                 scheduler.getRandom());

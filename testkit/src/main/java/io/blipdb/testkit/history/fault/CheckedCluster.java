@@ -8,6 +8,7 @@ import io.blipdb.testkit.fault.BlipDbLauncher;
 import io.blipdb.testkit.fault.ClusterStatus;
 import io.blipdb.testkit.fault.FaultRun;
 import io.blipdb.testkit.fault.FaultType;
+import io.blipdb.testkit.fault.LearnerCounts;
 import io.blipdb.testkit.fault.LocalRouters;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.fault.host.TestHosts;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,13 +41,14 @@ public final class CheckedCluster {
     private final Set<Integer> stoppedNodes = new LinkedHashSet<>();
 
     /** Starts the nodes, with a log small enough for {@link #overflowLog}. */
-    public CheckedCluster(TestHosts hosts, int routerCount, Path logDirectory) throws IOException, SQLException {
+    public CheckedCluster(TestHosts hosts, LearnerCounts learners, int routerCount, Path logDirectory)
+            throws IOException, SQLException {
         this.hosts = hosts;
         BlipDbLauncher launcher = new BlipDbLauncher(logDirectory, routerCount);
-        cluster = launcher.startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
+        cluster = launcher.startNodes(hosts, learners, true, LOG_RETENTION_MEBIBYTES + "MiB");
         if (hosts.getCores().getAllCores().size() < 2 * hosts.getNodeCount()) {
             // With so few cores, the optimizing compilers of restarted nodes would take most of the run's time.
-            cluster.getNodes()
+            cluster.getAllNodes()
                     .forEach(node -> node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")));
         }
         routers = launcher.startRouters(hosts, cluster);
@@ -56,8 +59,13 @@ public final class CheckedCluster {
         executeSql(0, "CREATE TABLE filler (id INT PRIMARY KEY, content LONGBLOB)");
     }
 
+    /** Counts the members and the replicas, which have the first indexes in that order. The standbys follow. */
     public int getNodeCount() {
-        return hosts.getNodeCount();
+        return cluster.getServingNodes().size();
+    }
+
+    public int getMemberCount() {
+        return cluster.getNodes().size();
     }
 
     public SqlConnection.Factory getConnections(String database) {
@@ -114,10 +122,14 @@ public final class CheckedCluster {
 
     /** Returns the space of deleted files to this machine. */
     public void trimVolumes() throws IOException {
-        for (LocalNode node : cluster.getNodes()) {
+        for (LocalNode node : cluster.getAllNodes()) {
             SystemCommands.runCommand(
                     "fstrim", "--quiet-unsupported", node.getConfig().dataDirectory());
         }
+    }
+
+    Target getTarget() {
+        return target;
     }
 
     TestHosts getHosts() {
@@ -125,11 +137,16 @@ public final class CheckedCluster {
     }
 
     LocalNode getNode(int nodeIndex) {
-        return cluster.getNodes().get(nodeIndex);
+        return cluster.getAllNodes().get(nodeIndex);
     }
 
+    /** A network fault at a member spares its links to learners, which must notice by themselves that it has no quorum. */
     Closeable startFault(FaultType type, int targetIndex) throws IOException {
-        return FaultRun.startFault(hosts, BlipDbLauncher.describeCluster(cluster), type, targetIndex);
+        List<Long> processIds = new ArrayList<>();
+        for (LocalNode node : targetIndex < getMemberCount() ? cluster.getNodes() : cluster.getAllNodes()) {
+            processIds.add(node.getPid());
+        }
+        return FaultRun.startFault(hosts, processIds, type, targetIndex);
     }
 
     /** Writes more incompressible data than the log retains, into one row. */
@@ -180,7 +197,9 @@ public final class CheckedCluster {
             while (true) {
                 getNode(nodeIndex).awaitReady(LocalCluster.READY_TIMEOUT);
                 try {
-                    executeSql(nodeIndex, "INSERT INTO probe SELECT COUNT(*) FROM probe");
+                    if (!getNode(nodeIndex).isStandby()) {
+                        executeSql(nodeIndex, "INSERT INTO probe SELECT COUNT(*) FROM probe");
+                    }
                     break;
                 } catch (SQLException failure) {
                     if (stopwatch.elapsed().compareTo(LocalCluster.READY_TIMEOUT) > 0) {

@@ -36,10 +36,21 @@ public enum Scenario {
     /** All nodes lose their unsynced writes and their witnesses, and as few as can prove every commit have to resume. */
     REBOOT_ALL,
     /** Like {@link #WIPED_QUORUM_MEMBER}, but that member reboots from an earlier image of its volume. */
-    ROLLED_BACK_QUORUM_MEMBER;
+    ROLLED_BACK_QUORUM_MEMBER,
+    /** Any number of replicas and standbys are paused, starved, stalled or isolated for up to 8 s. */
+    REPLICA_BLIP,
+    /** Any number of them are isolated beyond the eviction timeout, and sometimes miss more than log_retention. */
+    REPLICA_EVICTION,
+    /** Any number of them get SIGKILL, and restart with their data, an empty directory or an earlier image of their volumes. */
+    REPLICA_RESTART;
+
+    /** Returns whether the cluster needs a replica or standby for it. */
+    public boolean needsLearner() {
+        return this == REPLICA_BLIP || this == REPLICA_EVICTION || this == REPLICA_RESTART;
+    }
 
     /** Returns whether clients may notice nothing but latency. */
     public boolean isBlip() {
-        return this == BLIP || this == REPEATED_HANDOVERS || this == RANDOM_CUTS;
+        return this == BLIP || this == REPEATED_HANDOVERS || this == RANDOM_CUTS || this == REPLICA_BLIP;
     }
 }

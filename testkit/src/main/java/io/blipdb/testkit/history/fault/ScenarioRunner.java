@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs one {@link Scenario} at a time, with random target nodes and durations. Half of them hit the sequencer first.
@@ -45,6 +46,8 @@ public final class ScenarioRunner {
     private static final ImmutableList<FaultType> STEADY_FAULTS = Arrays.stream(FaultType.values())
             .filter(type -> !type.isFlapping())
             .collect(ImmutableList.toImmutableList());
+    private static final ImmutableList<FaultType> LEARNER_FAULTS =
+            ImmutableList.of(FaultType.PAUSE, FaultType.CPU_STARVATION, FaultType.DISK_STALL, FaultType.NODE_ISOLATION);
     private static final int REPETITION_COUNT = 8;
 
     private interface DiskChange {
@@ -56,7 +59,10 @@ public final class ScenarioRunner {
     private final TestNetwork network;
     private final RandomGenerator random;
     private final Consumer<String> log;
+    /** That of the members. */
     private final int nodeCount;
+
+    private final List<Integer> learners;
     private final int quorumSize;
     private final List<FaultInterval> intervals = new ArrayList<>();
     private final RangeSet<Long> outageNanos = TreeRangeSet.create();
@@ -70,7 +76,10 @@ public final class ScenarioRunner {
         this.log = log;
         disks = new DiskFaults(cluster);
         network = cluster.getHosts().getNetwork();
-        nodeCount = cluster.getNodeCount();
+        nodeCount = cluster.getMemberCount();
+        learners = IntStream.range(nodeCount, cluster.getHosts().getNodeCount())
+                .boxed()
+                .toList();
         quorumSize = nodeCount / 2 + 1;
     }
 
@@ -114,6 +123,9 @@ public final class ScenarioRunner {
                 disks.cutPower(nodes);
                 resumeWith(nodes.reversed().subList(0, quorumSize));
             }
+            case REPLICA_BLIP -> disturbLearners(drawLearners());
+            case REPLICA_EVICTION -> evictLearners(drawLearners(), nodes.getLast());
+            case REPLICA_RESTART -> replaceDisks(drawLearners(), this::drawDiskChange);
             case WIPED_DISK -> replaceDisks(minority, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
             case RESTORED_DISK -> replaceDisks(minority, disks::saveFiles);
             case ROLLED_BACK_DISK -> replaceDisks(minority, disks::saveVolume);
@@ -138,6 +150,7 @@ public final class ScenarioRunner {
         network.healLinks();
         cluster.startStoppedNodes();
         cluster.waitForRecovery(nodes);
+        cluster.waitForRecovery(learners);
         log.accept("  recovered: " + cluster.queryStatus());
         if (hasLostQuorum) {
             outageNanos.add(Range.closed(startNanos, System.nanoTime()));
@@ -160,6 +173,43 @@ public final class ScenarioRunner {
         return nodes;
     }
 
+    private List<Integer> drawLearners() {
+        List<Integer> shuffled = new ArrayList<>(learners);
+        Collections.shuffle(shuffled, random);
+        return shuffled.subList(0, 1 + random.nextInt(shuffled.size()));
+    }
+
+    private void disturbLearners(List<Integer> targets) throws IOException, InterruptedException {
+        int durationMillis = random.nextInt(200, 8000);
+        FaultType type = LEARNER_FAULTS.get(random.nextInt(LEARNER_FAULTS.size()));
+        if (type == FaultType.NODE_ISOLATION) {
+            isolateNodes(targets, durationMillis);
+            return;
+        }
+        try (Closer faults = Closer.create()) {
+            for (int nodeIndex : targets) {
+                faults.register(cluster.startFault(type, nodeIndex));
+            }
+            recordInterval(type + " at " + formatNodes(targets), durationMillis, targets, false);
+        }
+    }
+
+    private void evictLearners(List<Integer> targets, int writer)
+            throws IOException, SQLException, InterruptedException {
+        isolateNodes(targets, random.nextInt(11_500, 14_000));
+        if (random.nextBoolean()) {
+            cluster.overflowLog(writer, random);
+        }
+    }
+
+    private Closeable drawDiskChange(int nodeIndex) throws IOException {
+        return switch (random.nextInt(3)) {
+            case 0 -> () -> disks.wipeDisk(nodeIndex);
+            case 1 -> disks.saveVolume(nodeIndex);
+            default -> () -> {};
+        };
+    }
+
     private void holdFault(List<FaultType> types, int targetIndex, int durationMillis)
             throws IOException, InterruptedException {
         FaultType type = types.get(random.nextInt(types.size()));
@@ -179,7 +229,8 @@ public final class ScenarioRunner {
     private void isolateNodes(List<Integer> nodes, int durationMillis) throws IOException, InterruptedException {
         network.dropPackets(
                 Link.selectLinks(
-                        nodeCount, link -> nodes.contains(link.source()) != nodes.contains(link.destination())),
+                        nodeCount + learners.size(),
+                        link -> nodes.contains(link.source()) != nodes.contains(link.destination())),
                 100);
         recordInterval("isolation of " + formatNodes(nodes), durationMillis, nodes, true);
     }
@@ -204,7 +255,7 @@ public final class ScenarioRunner {
     }
 
     private void cutRandomLinks() throws IOException, InterruptedException {
-        List<Link> links = new ArrayList<>(Link.selectLinks(nodeCount, _ -> true));
+        List<Link> links = new ArrayList<>(Link.selectLinks(nodeCount + learners.size(), _ -> true));
         for (int index = 0; index < REPETITION_COUNT; index++) {
             Collections.shuffle(links, random);
             network.dropPackets(links.subList(0, random.nextInt(1, links.size() * 2 / 3)), 100);
@@ -267,14 +318,18 @@ public final class ScenarioRunner {
         log.accept("  " + description + " for " + durationMillis + " ms");
         long startNanos = System.nanoTime();
         Thread.sleep(durationMillis);
-        boolean hasQuorum = nodeCount - affectedNodes.size() >= quorumSize;
+        boolean hasQuorum = nodeCount
+                        - affectedNodes.stream()
+                                .filter(index -> index < nodeCount)
+                                .count()
+                >= quorumSize;
         hasLostQuorum |= !hasQuorum;
-        intervals.add(new FaultInterval(
-                description,
-                startNanos,
-                System.nanoTime(),
-                isolated ? Set.copyOf(affectedNodes) : Set.of(),
-                hasQuorum));
+        // Without a quorum of members, no replica may answer either.
+        Set<Integer> isolatedNodes = Stream.concat(
+                        affectedNodes.stream(), hasQuorum ? Stream.empty() : learners.stream())
+                .filter(index -> isolated && index < cluster.getNodeCount())
+                .collect(Collectors.toSet());
+        intervals.add(new FaultInterval(description, startNanos, System.nanoTime(), isolatedNodes, hasQuorum));
     }
 
     private String formatNodes(List<Integer> nodes) {
