@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -207,6 +208,49 @@ class SharedScanTest {
         cluster.executeScript(administrator, "UPDATE d.seats SET status = 'sold' WHERE id <= 10; UNLOCK TABLES");
 
         assertThat(listIds(awaitAll(responses))).isEqualTo(listRange(11, 10 + BUYER_COUNT));
+    }
+
+    /** A tenth of the buyers return their seats, and one node pauses at random times. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void eachSeatIsSoldOnceThroughPauses(long seed) {
+        var random = new Random(seed);
+        List<Integer> soldIds = new ArrayList<>();
+        CompletableFuture<?> sale = CompletableFuture.allOf(buyers.stream()
+                .map(buyer -> buyUntilSoldOut(buyer, random, soldIds))
+                .toArray(CompletableFuture[]::new));
+        for (int pauseIndex = 0; pauseIndex < 4; pauseIndex++) {
+            cluster.runUntil(sale::isDone, Duration.ofNanos(random.nextInt(5_000_000)));
+            Runnable resume = cluster.pauseNode(random.nextInt(SqlCluster.MEMBER_COUNT));
+            cluster.runUntil(sale::isDone, Duration.ofMillis(random.nextInt(250)));
+            resume.run();
+        }
+        cluster.awaitResult(sale);
+
+        assertThat(soldIds.stream().sorted()).isEqualTo(listRange(1, SEAT_COUNT));
+    }
+
+    private CompletableFuture<?> buyUntilSoldOut(SimulatedConnection buyer, Random random, List<Integer> soldIds) {
+        return buyer.submitStatement("BEGIN")
+                .thenCompose(_ -> buyer.submitStatement(formatQuery("TRUE", 1)))
+                .thenCompose(seats -> {
+                    assertThat(seats.errorNumber()).isZero();
+                    if (seats.rows().isEmpty()) {
+                        assertThat(soldIds).hasSizeGreaterThan(SEAT_COUNT - BUYER_COUNT);
+                        return buyer.submitStatement("ROLLBACK").thenApply(_ -> false);
+                    }
+                    int seatId = listIds(List.of(seats)).getFirst();
+                    boolean commits = random.nextInt(10) > 0;
+                    return buyer.submitStatement("UPDATE d.seats SET status = 'sold' WHERE id = " + seatId)
+                            .thenCompose(_ -> buyer.submitStatement(commits ? "COMMIT" : "ROLLBACK"))
+                            .thenApply(end -> {
+                                assertThat(end.errorNumber()).isZero();
+                                return !commits || soldIds.add(seatId);
+                            });
+                })
+                .thenCompose(isOpen -> isOpen
+                        ? buyUntilSoldOut(buyer, random, soldIds).thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(true));
     }
 
     private static String formatQuery(String condition, int seatCount) {

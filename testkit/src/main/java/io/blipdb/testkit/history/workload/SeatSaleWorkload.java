@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
 final class SeatSaleWorkload implements Workload {
     private static final int SEAT_COUNT = 20_000;
 
+    /** Two seats for each of 1,000 clients. */
+    private static final int MAX_LOCKED_SEAT_COUNT = 2000;
+
     private final AtomicInteger firstFreeSeat = new AtomicInteger();
 
     @Override
@@ -56,12 +59,19 @@ final class SeatSaleWorkload implements Workload {
     private void buyBestAvailable(Session session, RandomGenerator random) throws SQLException {
         session.beginTransaction(Isolation.chooseLevel(random));
         String sql = "SELECT id FROM seats WHERE buyer = 0 ORDER BY id LIMIT ? FOR UPDATE SKIP LOCKED";
-        for (List<String> row : session.executeSql(sql, random.nextInt(1, 3)).rows()) {
+        int seatCount = random.nextInt(1, 3);
+        List<List<String>> rows = session.executeSql(sql, seatCount).rows();
+        for (List<String> row : rows) {
             int seat = Integer.parseInt(row.getFirst());
             firstFreeSeat.set(seat);
             assignSeat(session, seat);
         }
         session.commitTransaction();
+        if (rows.size() < seatCount) {
+            long freeCount = session.executeSql("SELECT COUNT(*) FROM seats WHERE buyer = 0")
+                    .getNumber();
+            session.checkAnswer(freeCount <= MAX_LOCKED_SEAT_COUNT, "SKIP LOCKED omitted seats that nobody had locked");
+        }
     }
 
     private static void buyAfterCheck(Session session, int seat, RandomGenerator random) throws SQLException {
