@@ -52,6 +52,7 @@ final class ChannelEndpoint implements FrameListener {
     private final LoopConnections loop;
     private final ChannelService channels;
     private final BarrierProbe barrierProbe;
+    private final QueryBatches queryBatches;
     private final IntObjectHashMap<StreamTransport> streams = new IntObjectHashMap<>();
     private final ChannelAcknowledgements acknowledgements = new ChannelAcknowledgements();
     private final Future<?> ticks;
@@ -90,6 +91,7 @@ final class ChannelEndpoint implements FrameListener {
         this.loop = loop;
         this.channels = channels;
         barrierProbe = new BarrierProbe(channels, eventLoop);
+        queryBatches = new QueryBatches(channels, eventLoop, loop.getRequestQueue());
         // With a fixed delay, the time for which this process is paused does not count as the router's silence.
         ticks = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         loop.getChannels().add(this);
@@ -114,6 +116,10 @@ final class ChannelEndpoint implements FrameListener {
 
     ChannelAcknowledgements getAcknowledgements() {
         return acknowledgements;
+    }
+
+    QueryBatches getQueryBatches() {
+        return queryBatches;
     }
 
     SettingsSigner getSigner() {
@@ -268,6 +274,7 @@ final class ChannelEndpoint implements FrameListener {
     }
 
     private void onTick() {
+        queryBatches.onTick();
         if (silenceMillis == 0) {
             initialChannelCount = countAcceptedChannels();
         }

@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.mysql.result.ResponseWriter;
 import io.blipdb.mysql.result.RowFormat;
@@ -17,6 +18,8 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +50,10 @@ final class CommandDispatcher {
     private static final int COM_RESET_CONNECTION = 0x1F;
     static final int NO_CONTINUATION = -1;
 
+    /** Where the text starts in a packet of COM_QUERY. */
+    static final int QUERY_TEXT_INDEX = PacketWriter.HEADER_BYTES + 1;
+
+    private static final int MAX_SHORT_QUERY_BYTES = 4096;
     private static final int OPTION_MULTI_STATEMENTS_ON = 0;
 
     private final ConnectionOutput output;
@@ -149,10 +156,28 @@ final class CommandDispatcher {
         }
     }
 
+    /** Like {@link #dispatchCommand} for COM_QUERY. {@code barrier} was requested after the request's arrival. */
+    void dispatchQuery(byte[] payload, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {
+        statements.forgetExecutedHandle();
+        responses.setRowFormat(RowFormat.TEXT);
+        session.executeQuery(readText(payload), arrivalNanos, barrier);
+    }
+
     /** Returns whether {@code payload} is a query, a preparation or an execution. */
     static boolean isSqlCommand(byte[] payload) {
         return payload.length > 0
                 && (payload[0] == COM_QUERY || payload[0] == COM_STMT_EXECUTE || payload[0] == COM_STMT_PREPARE);
+    }
+
+    /** Returns null unless {@code input} is one short packet of COM_QUERY. It consumes nothing. */
+    static byte @Nullable [] copyShortQuery(ByteBuf input) {
+        int sizeBytes = input.readableBytes();
+        return sizeBytes > QUERY_TEXT_INDEX
+                        && sizeBytes <= MAX_SHORT_QUERY_BYTES
+                        && input.getIntLE(input.readerIndex()) == sizeBytes - PacketWriter.HEADER_BYTES
+                        && input.getByte(input.readerIndex() + PacketWriter.HEADER_BYTES) == COM_QUERY
+                ? ByteBufUtil.getBytes(input)
+                : null;
     }
 
     void closeStatements() {

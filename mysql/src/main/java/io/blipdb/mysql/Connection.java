@@ -51,6 +51,7 @@ final class Connection implements LoginQueue.PendingLogin {
     private final Consumer<byte[]> commandHandler;
 
     private @Nullable LocalFileReceiver fileReceiver;
+    private QueryBatches.@Nullable Query admittedQuery;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
     /** Receives the next payload; null while a request is in progress. */
@@ -274,6 +275,12 @@ final class Connection implements LoginQueue.PendingLogin {
         }
     }
 
+    /** Like {@link #receiveFrame}, for a request that has passed the {@link RequestQueue}. */
+    void receiveAdmittedQuery(QueryBatches.Query query) {
+        admittedQuery = query;
+        receiveFrame(Unpooled.wrappedBuffer(query.packet()));
+    }
+
     void recordInputActivity() {
         if (isWaitingForInput()) {
             timeouts.recordActivity();
@@ -362,6 +369,14 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     private void admitCommand(byte[] payload) {
+        QueryBatches.Query query = admittedQuery;
+        if (query != null) {
+            admittedQuery = null;
+            arrivalNanos = query.arrivalNanos();
+            transactionRequestCount = 0;
+            dispatcher.dispatchQuery(payload, arrivalNanos, query.barrier());
+            return;
+        }
         if (CommandDispatcher.isSqlCommand(payload)) {
             arrivalNanos = System.nanoTime();
         }

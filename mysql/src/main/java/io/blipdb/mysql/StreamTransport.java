@@ -67,6 +67,12 @@ final class StreamTransport implements Transport {
     private boolean isMoving;
     private boolean isStalledAtRouter;
 
+    /** Whether the session awaits a request, which would be a transaction of its own. */
+    private boolean expectsAutocommit;
+
+    /** Whether {@link QueryBatches} holds the session's request. */
+    private boolean hasBatchedQuery;
+
     /** Whether the session was movable before the latest response, which the router may not have received. */
     private boolean wasMovable;
 
@@ -159,6 +165,14 @@ final class StreamTransport implements Transport {
             case ABANDON -> onAbandoned();
             case CLOSE -> closeAfterTakeover();
             default -> throw new IllegalArgumentException("a router sent " + type);
+        }
+    }
+
+    void startQuery(QueryBatches.Query query) {
+        hasBatchedQuery = false;
+        if (!isEnded) {
+            prepareRequest();
+            connection.receiveAdmittedQuery(query);
         }
     }
 
@@ -272,6 +286,7 @@ final class StreamTransport implements Transport {
         Progress progress = exporter.finishRequest(isRefused);
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.getFrequentObjects();
+        expectsAutocommit = session.getState().getTransaction().isAutocommitted();
         responseCount++;
         hasSentOutput = false;
         pin = null;
@@ -330,7 +345,7 @@ final class StreamTransport implements Transport {
 
     @Override
     public boolean canCloseForShutdown() {
-        return endpoint.isDrainAcknowledged() && deferredInput == null;
+        return endpoint.isDrainAcknowledged() && deferredInput == null && !hasBatchedQuery;
     }
 
     @Override
@@ -362,9 +377,10 @@ final class StreamTransport implements Transport {
         if (isEnded) {
             return CompletableFuture.completedFuture(isMoving);
         }
-        int responseNumber = connection.isIdle() ? responseCount : responseCount + 1;
+        boolean isIdle = connection.isIdle() && !hasBatchedQuery;
+        int responseNumber = isIdle ? responseCount : responseCount + 1;
         CompletableFuture<Boolean> check = departureChecks.addCheck(responseNumber);
-        if (connection.isIdle() || pin != null || hasSentOutput || !exporter.isResumable()) {
+        if (isIdle || pin != null || hasSentOutput || !exporter.isResumable()) {
             requestAcknowledgement(responseNumber);
         } else {
             getEventLoop()
@@ -400,10 +416,13 @@ final class StreamTransport implements Transport {
     }
 
     private void receiveInput(ByteBuf body) {
+        checkArgument(!hasBatchedQuery, "a router sent unrequested input");
         if (resumer == null) {
-            Prefetcher.loadObjects(frequentObjects);
             wasMovable = false;
-            departureChecks.completeChecks(responseCount, false);
+            if (tryBatchQuery(body)) {
+                return;
+            }
+            prepareRequest();
             connection.receiveFrame(body);
             checkArgument(
                     connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
@@ -411,6 +430,23 @@ final class StreamTransport implements Transport {
             byte[] bytes = ByteBufUtil.getBytes(body);
             deferredInput = deferredInput == null ? bytes : Bytes.concat(deferredInput, bytes);
         }
+    }
+
+    /** Decides from the shared plans alone, without a visit of the session. */
+    private boolean tryBatchQuery(ByteBuf body) {
+        byte[] packet = expectsAutocommit ? CommandDispatcher.copyShortQuery(body) : null;
+        expectsAutocommit = false;
+        hasBatchedQuery = packet != null
+                && endpoint.getLoop().getResources().engine().isKnownQuery(packet, CommandDispatcher.QUERY_TEXT_INDEX);
+        if (hasBatchedQuery) {
+            endpoint.getQueryBatches().addQuery(this, requireNonNull(packet));
+        }
+        return hasBatchedQuery;
+    }
+
+    private void prepareRequest() {
+        Prefetcher.loadObjects(frequentObjects);
+        departureChecks.completeChecks(responseCount, false);
     }
 
     private void finishResumption(ResumedSession resumed, SessionResumer.Result result) {

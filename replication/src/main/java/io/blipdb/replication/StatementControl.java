@@ -26,6 +26,12 @@ public interface StatementControl {
     CompletableFuture<@Nullable Void> beginStatement();
 
     /**
+     * Like {@link #beginStatement} after {@link #declareSingleQuery}, with a read {@code barrier} that the caller has requested
+     * for the transaction's executor after the statement had arrived.
+     */
+    CompletableFuture<@Nullable Void> beginQueryAfter(CompletableFuture<@Nullable Void> barrier);
+
+    /**
      * Starts the transaction's only statement on the local snapshot, without a read barrier. All its reads and the
      * whole catalog are certified at every isolation level, so a commit with writes proves that they were current. Any
      * other outcome is valid only after {@link #acquireLocksAndValidate}. NOWAIT and SKIP_LOCKED fail with CONFLICT.

@@ -44,7 +44,7 @@ public final class ChannelService {
 
     private final Group group;
     private final Supplier<ChannelRegistry> registry;
-    private final Function<Executor, CompletableFuture<?>> barrier;
+    private final Function<Executor, CompletableFuture<@Nullable Void>> barrier;
     private final IntSupplier clusterVersion;
     private final Ticker ticker;
     private volatile @Nullable Advertise localAddress;
@@ -55,7 +55,7 @@ public final class ChannelService {
     public ChannelService(
             Group group,
             Supplier<ChannelRegistry> registry,
-            Function<Executor, CompletableFuture<?>> barrier,
+            Function<Executor, CompletableFuture<@Nullable Void>> barrier,
             IntSupplier clusterVersion,
             Ticker ticker) {
         this.group = group;
@@ -83,7 +83,7 @@ public final class ChannelService {
     }
 
     /** Completes on {@code executor} once this node could answer a read, which makes it a probe of its health. */
-    public CompletableFuture<?> awaitBarrier(Executor executor) {
+    public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor) {
         return barrier.apply(executor);
     }
 

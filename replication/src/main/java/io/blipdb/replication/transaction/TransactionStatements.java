@@ -145,6 +145,12 @@ final class TransactionStatements implements StatementControl {
                 : snapshot.takeLatestAfter(barrier);
     }
 
+    @Override
+    public CompletableFuture<@Nullable Void> beginQueryAfter(CompletableFuture<@Nullable Void> barrier) {
+        checkState(singleQuery && !ended && !snapshot.isPresent(), "The transaction is no unstarted single query");
+        return services.appliedState().isPrimary() ? snapshot.takeOnFirstUse(barrier) : createNotPrimaryFuture();
+    }
+
     private void endPreviousStatement() {
         if (snapshot.isUnverified()) {
             // It failed before its confirmation, so the client has learned nothing from it.

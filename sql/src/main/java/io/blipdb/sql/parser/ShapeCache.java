@@ -52,6 +52,19 @@ public final class ShapeCache {
         return scanAndAdmit(text.getString(), options, hash, firstIndex);
     }
 
+    /** Returns a template with the hash of {@code text} from {@code startIndex} on, which may not match it, or null. */
+    public @Nullable ShapeTemplate guessTemplate(byte[] text, int startIndex) {
+        int hash = hashOutsideLiterals(text, startIndex);
+        int firstIndex = (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE;
+        for (int index = firstIndex; index < firstIndex + BUCKET_SIZE; index++) {
+            ShapeTemplate template = templates.get(index);
+            if (template != null && template.hasHash(hash)) {
+                return template;
+            }
+        }
+        return null;
+    }
+
     private StatementShape scanAndAdmit(String sql, ParserOptions options, int hash, int firstIndex) {
         StatementShape shape = StatementShape.scan(sql, 0, options);
         ThreadLocalRandom random = ThreadLocalRandom.current();

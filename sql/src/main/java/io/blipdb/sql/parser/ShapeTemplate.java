@@ -87,6 +87,10 @@ public final class ShapeTemplate {
         return Math.max(key.length(), fixedText.length);
     }
 
+    boolean hasHash(int textHash) {
+        return hash == textHash;
+    }
+
     boolean isCandidate(int textHash, ParserOptions textOptions) {
         return hash == textHash && options.equals(textOptions);
     }

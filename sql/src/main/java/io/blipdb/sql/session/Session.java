@@ -138,6 +138,11 @@ public final class Session implements AutoCloseable {
         migration.startRequest(StatementRequest.ofText(text, offset));
     }
 
+    /** Like {@link #executeText}. An autocommit query uses {@code barrier}, which was requested after {@code text} had arrived. */
+    public void executeQuery(RequestText text, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {
+        migration.startRequest(StatementRequest.ofQuery(text, arrivalNanos, barrier));
+    }
+
     public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {
         migration.startRequest(StatementRequest.ofPrepared(statement, parameters));
     }

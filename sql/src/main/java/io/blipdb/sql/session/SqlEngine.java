@@ -24,6 +24,7 @@ import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.StatementPlanner;
+import io.blipdb.sql.session.plan.TemplatePlan;
 import io.blipdb.sql.session.state.LockOwnerIds;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -183,6 +184,11 @@ public final class SqlEngine implements AutoCloseable {
                         sessions.getAll().stream().filter(Session::isExecuting).count()));
         status.put("Uptime", Long.toString(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
         return status;
+    }
+
+    /** Guesses from earlier statements whether {@code text}, from {@code startIndex} on, is a plain query of tables. */
+    public boolean isKnownQuery(byte[] text, int startIndex) {
+        return TemplatePlan.hasSnapshotQuery(planCache.getShapes().guessTemplate(text, startIndex));
     }
 
     /** Returns the number of statements that clients have sent. */

@@ -208,6 +208,10 @@ final class StatementPipeline {
             position = StatementPosition.SPECULATIVE;
             return null;
         }
+        CompletableFuture<@Nullable Void> barrier = request.findBarrier();
+        if (barrier != null && position == StatementPosition.ONLY && isFirstAttempt && plan.isSnapshotQuery()) {
+            return transaction.beginQueryAfter(barrier);
+        }
         if (!isLong && plan.locksRows() && transaction.tryBeginLockingStatement()) {
             return null;
         }

@@ -33,6 +33,7 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Values;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client's request, on its way from text or a prepared statement to a plan. */
@@ -46,7 +47,8 @@ final class StatementRequest {
     private final RequestText text;
     private final int offset;
     private final @Nullable StatementSource preparedSource;
-    private long startNanos = System.nanoTime();
+    private final long startNanos;
+    private @Nullable CompletableFuture<@Nullable Void> barrier;
     private int replayCount;
     private @Nullable TransactionReplay replay;
     private @Nullable StatementTrace originalTrace;
@@ -69,6 +71,11 @@ final class StatementRequest {
     private @Nullable PlanReservation planReservation;
 
     private StatementRequest(RequestText text, int offset, @Nullable StatementSource source) {
+        this(text, offset, source, System.nanoTime());
+    }
+
+    private StatementRequest(RequestText text, int offset, @Nullable StatementSource source, long startNanos) {
+        this.startNanos = startNanos;
         this.text = text;
         this.offset = offset;
         this.endOffset = text.getMaxLength();
@@ -78,6 +85,12 @@ final class StatementRequest {
 
     static StatementRequest ofText(RequestText text, int offset) {
         return new StatementRequest(text, offset, null);
+    }
+
+    static StatementRequest ofQuery(RequestText text, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {
+        StatementRequest request = new StatementRequest(text, 0, null, arrivalNanos);
+        request.barrier = barrier;
+        return request;
     }
 
     static StatementRequest ofPrepared(PreparedStatement statement, @Nullable Object[] parameters) {
@@ -98,8 +111,7 @@ final class StatementRequest {
 
     /** Returns this statement for another execution, after {@code newReplayCount} replays of its transaction. */
     StatementRequest createRepetition(int newReplayCount) {
-        StatementRequest request = new StatementRequest(text, offset, preparedSource);
-        request.startNanos = startNanos;
+        StatementRequest request = new StatementRequest(text, offset, preparedSource, startNanos);
         request.replayCount = newReplayCount;
         return request;
     }
@@ -210,6 +222,12 @@ final class StatementRequest {
     ResultDescription getResultDescription() {
         ResultDescription planned = getPlan().description();
         return soleColumnLabel == null ? planned : planned.renameSoleColumn(soleColumnLabel);
+    }
+
+    /** Returns a read barrier that was requested after the statement had arrived, or null. */
+    @Nullable
+    CompletableFuture<@Nullable Void> findBarrier() {
+        return barrier;
     }
 
     long getStartNanos() {

@@ -103,6 +103,11 @@ public record Plan(
         return syntax instanceof Query && kind != ExecutableStatement.Kind.WRITE;
     }
 
+    /** Returns whether the statement needs a current snapshot and nothing else from other nodes. */
+    public boolean isSnapshotQuery() {
+        return kind == ExecutableStatement.Kind.READ && isQuery() && !hasLockingRead;
+    }
+
     /** Returns whether the commit of the statement, as a transaction of its own, can replace its read barrier. */
     public boolean canSpeculate() {
         return (syntax instanceof WriteStatement || (isCall() && usesTransaction())) && !executable.needsReadBarrier();

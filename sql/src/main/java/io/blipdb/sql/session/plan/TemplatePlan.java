@@ -14,10 +14,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TemplatePlan extends WeakReference<Plan> {
     private final PlanningSettings settings;
+    private final boolean isSnapshotQuery;
 
     private TemplatePlan(Plan plan, PlanningSettings settings) {
         super(plan);
         this.settings = settings;
+        isSnapshotQuery = plan.isSnapshotQuery();
+    }
+
+    /** Returns whether {@code template} has had a plan that {@link Plan#isSnapshotQuery}, for any settings and catalog. */
+    public static boolean hasSnapshotQuery(@Nullable ShapeTemplate template) {
+        return template != null
+                && template.getAttachment() instanceof TemplatePlan attached
+                && attached.isSnapshotQuery;
     }
 
     /** Returns null unless the template of {@code shape} has a current plan for these arguments. */

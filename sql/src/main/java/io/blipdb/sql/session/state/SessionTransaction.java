@@ -364,6 +364,11 @@ public final class SessionTransaction {
         return prepareTransaction(isQuery).getStatementControl().beginStatement();
     }
 
+    /** See {@link StatementControl#beginQueryAfter}. */
+    public CompletableFuture<?> beginQueryAfter(CompletableFuture<@Nullable Void> barrier) {
+        return prepareTransaction(true).getStatementControl().beginQueryAfter(barrier);
+    }
+
     /** See {@link StatementControl#tryBeginLockingStatement}. */
     public boolean tryBeginLockingStatement() {
         return !isAutocommitted()
