@@ -24,5 +24,7 @@ public enum Channel {
     /** Reports of what the archives hold, and the entries that one lacks, from cluster version 5. */
     ARCHIVE,
     /** Small requests and reports that a member has applied a seqno, from cluster version 5. */
-    APPLY_CONFIRMATIONS
+    APPLY_CONFIRMATIONS,
+    /** Requests for the sessions and statement digests of a node, and the replies, from cluster version 5. */
+    ACTIVITY
 }

@@ -58,6 +58,9 @@ public interface TransactionManager {
 
     PeerMessenger getPeerMessenger();
 
+    /** Like {@link #getPeerMessenger}, for the listings of sessions and statements, which may be large. */
+    PeerMessenger getActivityMessenger();
+
     /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
     boolean isMemberInView(int memberId);
 

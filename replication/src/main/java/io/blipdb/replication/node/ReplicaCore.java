@@ -75,6 +75,7 @@ public final class ReplicaCore {
     private final ViewProgress viewProgress;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
+    private final GroupPeerMessenger activityMessenger;
     private final GroupPeerMessenger archiveMessenger;
     private final TransactionManager transactionManager;
     private final CoalescedTask applyTask;
@@ -156,10 +157,11 @@ public final class ReplicaCore {
                 this::installCheckpoint));
         messenger = new GroupPeerMessenger(group, applier, Channel.SESSIONS);
         trafficMessenger = new GroupPeerMessenger(group, applier, Channel.TRAFFIC);
+        activityMessenger = new GroupPeerMessenger(group, applier, Channel.ACTIVITY);
         archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
         viewProgress = new ViewProgress(group, applier, appliedState, controlExecutor);
         transactionManager = new ReplicaTransactionManager(
-                messenger, services, store, group, applier, viewProgress, fullCopies, guard);
+                messenger, activityMessenger, services, store, group, applier, viewProgress, fullCopies, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
                 new CoalescedTask(applyExecutor, () -> applier.onTick(events)),
@@ -310,6 +312,7 @@ public final class ReplicaCore {
                     dispatchMessage(transferExecutor, fullCopies::handleMessage, senderId, payload);
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
+                case ACTIVITY -> dispatchMessage(controlExecutor, activityMessenger::handleMessage, senderId, payload);
                 case ARCHIVE -> dispatchMessage(controlExecutor, archiveMessenger::handleMessage, senderId, payload);
                 case APPLY_CONFIRMATIONS ->
                     dispatchMessage(controlExecutor, viewProgress::handleMessage, senderId, payload);

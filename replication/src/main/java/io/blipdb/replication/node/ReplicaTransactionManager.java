@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the transactions of one node, and reports its state. */
 record ReplicaTransactionManager(
         PeerMessenger messenger,
+        PeerMessenger activityMessenger,
         TransactionServices services,
         Store store,
         Group group,
@@ -95,6 +96,11 @@ record ReplicaTransactionManager(
     @Override
     public long getPrimaryLossCount() {
         return services.appliedState().getPrimaryLossCount();
+    }
+
+    @Override
+    public PeerMessenger getActivityMessenger() {
+        return activityMessenger;
     }
 
     @Override

@@ -43,7 +43,7 @@ record TableCheck(Table table, StatementContext context) {
         long count = 0;
         try (Cursor cursor = context.getTransaction().scanKeyspace(index.keyspaceId(), false)) {
             while (cursor.next()) {
-                context.countExaminedRow();
+                context.countKeyedRow();
                 count += filter.test(cursor) ? 1 : 0;
             }
         }

@@ -2,6 +2,7 @@ package io.blipdb.sql.executor;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
+import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Account;
@@ -55,7 +56,8 @@ public interface SessionMetadata {
             String command,
             long elapsedSeconds,
             String state,
-            @Nullable String statementText) {}
+            @Nullable String statementText,
+            String nodeName) {}
 
     /** A transaction that has touched data; {@code lockId} is 0 until it locks or writes. */
     record OpenTransaction(Connection connection, long lockId, Instant startTime, IsolationLevel isolationLevel) {}
@@ -71,8 +73,26 @@ public interface SessionMetadata {
             long warningCount,
             long affectedRowCount,
             long sentRowCount,
+            long examinedRowCount,
             Instant firstSeen,
-            Instant lastSeen) {}
+            Instant lastSeen) {
+        /** Adds the totals of another node for the same statements. */
+        public DigestSummary plus(DigestSummary other) {
+            return new DigestSummary(
+                    database,
+                    text,
+                    executionCount + other.executionCount,
+                    totalNanos + other.totalNanos,
+                    Math.max(maxNanos, other.maxNanos),
+                    errorCount + other.errorCount,
+                    warningCount + other.warningCount,
+                    affectedRowCount + other.affectedRowCount,
+                    sentRowCount + other.sentRowCount,
+                    examinedRowCount + other.examinedRowCount,
+                    Comparators.min(firstSeen, other.firstSeen),
+                    Comparators.max(lastSeen, other.lastSeen));
+        }
+    }
 
     /** A point in the binary log. */
     record LogStatus(String fileName, long offset, String gtidSet) {}
@@ -109,12 +129,12 @@ public interface SessionMetadata {
     /** Returns the diagnostics of the last statement other than SHOW WARNINGS and SHOW ERRORS. */
     List<Diagnostic> getDiagnostics();
 
-    /** Returns all connections of this node, whatever their account. */
+    /** Returns all connections, whatever their account. This and the next two cover all nodes for a routed session, and else this one. */
     List<Connection> getConnections();
 
-    /** Returns the transactions of this node, whatever their account. */
+    /** Returns the transactions, whatever their account. */
     List<OpenTransaction> getOpenTransactions();
 
-    /** Returns the statement digests of this node, whatever their account. */
+    /** Returns the statement digests, whatever their account. */
     List<DigestSummary> getDigestSummaries();
 }

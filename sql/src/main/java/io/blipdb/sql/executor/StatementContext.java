@@ -37,7 +37,12 @@ public interface StatementContext extends EvaluationContext {
     /** Counts the work and the memory that depend on the size of a row that was read. */
     void chargeStoredRow(int sizeBytes);
 
-    default void countExaminedRow() {
+    /** Adds to the stored rows and index entries that the statement has read, for its statistics. */
+    void addExaminedRows(long rowCount);
+
+    long getExaminedRowCount();
+
+    default void countKeyedRow() {
         countWork(RowWork.KEYED);
     }
 

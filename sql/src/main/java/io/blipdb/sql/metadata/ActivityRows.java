@@ -49,8 +49,8 @@ final class ActivityRows {
                     digest.warningCount(),
                     digest.affectedRowCount(),
                     digest.sentRowCount(),
-                    // These six are not instrumented. Exporters select them, and cannot read NULL.
-                    0L,
+                    digest.examinedRowCount(),
+                    // These five are not instrumented. Exporters select them, and cannot read NULL.
                     0L,
                     0L,
                     0L,
@@ -80,7 +80,7 @@ final class ActivityRows {
         }
     }
 
-    /** A thread id is a connection id, which is known only for the transactions of this node. */
+    /** A thread id is a connection id, which is known for the transactions that the session can list. */
     static void addLockWaits(MetadataSource source, RowList rows) {
         checkAccess(source);
         List<LockWait> waits = source.manager().listLockWaits(MAX_LOCK_WAIT_COUNT);

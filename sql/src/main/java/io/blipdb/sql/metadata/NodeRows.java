@@ -42,7 +42,8 @@ final class NodeRows {
                         connection.command(),
                         connection.elapsedSeconds(),
                         connection.state(),
-                        connection.statementText());
+                        connection.statementText(),
+                        connection.nodeName());
             }
         }
     }

@@ -145,6 +145,10 @@ public final class StatementShape {
                 new TokenCursor(new TokenReader(text.getString(), offset, options, liftedOffsets, false)));
     }
 
+    public List<String> listIgnoredHints() {
+        return OptimizerHints.listIgnoredHints(text.getString(), offset, options);
+    }
+
     /** Consumes the statement and its terminator, or returns null before the terminator if it cannot be cached. */
     private @Nullable String scanKey(String sql, Lexer lexer) {
         StringBuilder builder = new StringBuilder(Math.min(sql.length() - offset + 16, INITIAL_KEY_CAPACITY));

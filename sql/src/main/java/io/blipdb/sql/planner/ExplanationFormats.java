@@ -7,6 +7,7 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,9 @@ final class ExplanationFormats {
 
     private ExplanationFormats() {}
 
-    /** Returns one line for each query block, and below it one for each of its tables in join order. */
-    static String formatTree(List<@Nullable Object[]> rows) {
+    /** Returns one line for each query block, and below it one for each of its tables in join order. The lines of the first tables end with {@code measurements}. */
+    static String formatTree(List<@Nullable Object[]> rows, List<String> measurements) {
+        Iterator<String> remainingMeasurements = measurements.iterator();
         StringBuilder text = new StringBuilder();
         for (List<@Nullable Object[]> block : groupByBlock(rows)) {
             text.append("-> Select #%s (%s)\n"
@@ -29,6 +31,7 @@ final class ExplanationFormats {
             for (@Nullable Object[] row : block) {
                 text.append("    -> ")
                         .append(Joiner.on(", ").withKeyValueSeparator('=').join(describeTable(row)))
+                        .append(remainingMeasurements.hasNext() ? " " + remainingMeasurements.next() : "")
                         .append('\n');
             }
         }

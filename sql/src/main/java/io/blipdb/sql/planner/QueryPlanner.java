@@ -6,10 +6,12 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.FrameSlots;
+import io.blipdb.sql.executor.MeasuredRows;
 import io.blipdb.sql.executor.QueryStatement;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.SelectIntoStatement;
+import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.ChargedRows;
 import io.blipdb.sql.executor.operator.ClientRows;
 import io.blipdb.sql.executor.operator.CountingSlice;
@@ -97,10 +99,49 @@ public final class QueryPlanner {
         }
         @Nullable
         Object[] row = {
-            explain.format().equals("TREE") ? ExplanationFormats.formatTree(rows) : ExplanationFormats.formatJson(rows)
+            explain.format().equals("TREE")
+                    ? ExplanationFormats.formatTree(rows, List.of())
+                    : ExplanationFormats.formatJson(rows)
         };
         return planExplanation(
                 List.of(new ResultColumn("EXPLAIN", SqlType.LONGTEXT)), Collections.singletonList(row), state);
+    }
+
+    /** Plans EXPLAIN ANALYZE, which runs {@code query} and discards its rows. */
+    public static ExecutableStatement planAnalysis(Query query, PlanningContext context) {
+        PlanningState state = new PlanningState(context);
+        state.disableRounding(query);
+        state.getExplanation().enableMeasurement();
+        Relation relation = new QueryBinder(state).bindStatement(query);
+        var measured = new MeasuredRows(buildSource(relation, state, source -> source), state.allocateSlot());
+        List<@Nullable Object[]> rows = state.getExplanation().createRows();
+        List<Integer> stepSlots = state.getExplanation().listMeasurementSlots();
+        List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
+        int textSlot = state.allocateSlot();
+        RowSource source = (frame, execution, consumer) -> {
+            checkViewPrivileges(viewPrivileges, execution);
+            measured.produceRows(frame, execution, () -> true);
+            frame[textSlot] = ExplanationFormats.formatTree(
+                            rows,
+                            stepSlots.stream()
+                                    .map(slot -> MeasuredRows.formatTotals(frame, slot))
+                                    .toList())
+                    .replaceFirst("\n", " " + MeasuredRows.formatTotals(frame, measured.slot()) + "\n");
+            return consumer.acceptRow();
+        };
+        return new QueryStatement(
+                state.getStatementKind(),
+                List.of(new ResultColumn("EXPLAIN", SqlType.LONGTEXT)),
+                source,
+                new FrameSlots(new int[] {textSlot}),
+                state.getFrameSize());
+    }
+
+    private static void checkViewPrivileges(List<RequiredPrivilege> privileges, StatementContext execution) {
+        Account reader = execution.getSessionMetadata().getAccount();
+        if (!privileges.stream().allMatch(required -> reader.hasPrivilege(required.privilege(), required.scope()))) {
+            throw new SqlException(ErrorCode.VIEW_NO_EXPLAIN);
+        }
     }
 
     private static ExecutableStatement planExplanation(
@@ -108,11 +149,7 @@ public final class QueryPlanner {
         FrameSlots slots = new FrameSlots(IntStream.range(0, columns.size()).toArray());
         List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
         RowSource source = (frame, execution, consumer) -> {
-            Account reader = execution.getSessionMetadata().getAccount();
-            if (!viewPrivileges.stream()
-                    .allMatch(required -> reader.hasPrivilege(required.privilege(), required.scope()))) {
-                throw new SqlException(ErrorCode.VIEW_NO_EXPLAIN);
-            }
+            checkViewPrivileges(viewPrivileges, execution);
             return slots.replayRows(rows, frame, execution, consumer);
         };
         return new QueryStatement(state.getStatementKind(), columns, source, slots, slots.size());
@@ -121,17 +158,19 @@ public final class QueryPlanner {
     private static ExecutableStatement planWithOperator(
             Query query, PlanningState state, UnaryOperator<RowSource> operator) {
         Relation relation = new QueryBinder(state).bindStatement(query);
-        RowSource source =
-                ChargedRows.of(operator.apply(relation.planAccess(List.of()).buildSource()), relation.getValues());
-        if (state.getLargestJoinRowCount() > 1) {
-            source = new JoinSizeCheck(source, state.getLargestJoinRowCount());
-        }
+        RowSource source = buildSource(relation, state, operator);
         return StoredRowQuery.rewriteQuery(new QueryStatement(
                 state.getStatementKind(),
                 relation.getColumns().stream().map(RelationColumn::description).toList(),
                 source,
                 FrameSlots.ofColumns(relation.getValues()),
                 state.getFrameSize()));
+    }
+
+    private static RowSource buildSource(Relation relation, PlanningState state, UnaryOperator<RowSource> operator) {
+        RowSource source =
+                ChargedRows.of(operator.apply(relation.planAccess(List.of()).buildSource()), relation.getValues());
+        return state.getLargestJoinRowCount() > 1 ? new JoinSizeCheck(source, state.getLargestJoinRowCount()) : source;
     }
 
     /** Returns a query that reads the same rows as {@code statement}, or null if that reads none. */

@@ -118,6 +118,12 @@ sealed class ExecutionContext implements CommandContext permits NestedContext {
                         || session.getTableLocks().hasLocks())) {
             getTableLockWait().checkStatement(plan, planTransaction, latestCatalog);
         }
+        for (int index = 0; index < plan.ignoredHints().size(); index++) {
+            state.getDiagnostics()
+                    .addWarning(
+                            ErrorCode.UNKNOWN_ERROR,
+                            "The optimizer hint " + plan.ignoredHints().get(index) + " is ignored");
+        }
         if (ExternalEffects.hasExternalEffect(plan)) {
             beginExternalEffect();
         }
@@ -383,6 +389,16 @@ sealed class ExecutionContext implements CommandContext permits NestedContext {
     }
 
     @Override
+    public void addExaminedRows(long rowCount) {
+        control.addExaminedRows(rowCount);
+    }
+
+    @Override
+    public long getExaminedRowCount() {
+        return control.getExaminedRowCount();
+    }
+
+    @Override
     public void chargeStoredRow(int sizeBytes) {
         control.countValueBytes(sizeBytes);
         memoryAccount.reserveForStoredRow(sizeBytes);
@@ -596,6 +612,11 @@ sealed class ExecutionContext implements CommandContext permits NestedContext {
         if (!session.getLogins().isConfirmed()) {
             refreshAccount();
         }
+    }
+
+    /** Blocks until {@code future} completes, or the statement is interrupted. */
+    void awaitCompletion(CompletableFuture<?> future) {
+        control.awaitCompletion(future);
     }
 
     /** Returns whether the session's account has been dropped or renamed. Another account may have its name. */

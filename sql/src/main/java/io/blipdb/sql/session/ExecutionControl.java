@@ -33,6 +33,7 @@ final class ExecutionControl {
     private @Nullable CompletableFuture<Boolean> interruption;
 
     private boolean canBlock;
+    private long examinedRowCount;
     private long grantedWeight;
     private long remainingWeight;
     private boolean isLongRunning;
@@ -104,6 +105,15 @@ final class ExecutionControl {
         if (!canBlock) {
             throw new WouldBlockException();
         }
+    }
+
+    void addExaminedRows(long rowCount) {
+        examinedRowCount += rowCount;
+    }
+
+    /** Includes the executions that were discarded. */
+    long getExaminedRowCount() {
+        return examinedRowCount;
     }
 
     void countWork(RowWork work) {

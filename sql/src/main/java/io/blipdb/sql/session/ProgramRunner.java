@@ -234,7 +234,7 @@ final class ProgramRunner {
     @Nullable
     Request<EmbeddedStatement> findNextRequest(CallStack stack) {
         while (!stack.isFinished()) {
-            root.countExaminedRow();
+            root.countKeyedRow();
             Frame frame = stack.getTop();
             state.setProgramScope(frame.getScope());
             if (frame.getInterpreter().isFinished()) {

@@ -535,7 +535,8 @@ public final class Session implements AutoCloseable {
                                 ? idleSinceNanos
                                 : current.getRequest().getStartNanos())),
                 current == null ? "" : current.describeState(),
-                current == null || !showsStatement ? null : current.getRequest().getDisplayText());
+                current == null || !showsStatement ? null : current.getRequest().getDisplayText(),
+                engine.getNodeName());
     }
 
     /** Returns the open transaction, if it has touched data. Any thread may call it, and may see an outdated one. */

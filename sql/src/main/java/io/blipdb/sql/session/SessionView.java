@@ -27,11 +27,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -289,33 +286,17 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public List<SessionMetadata.Connection> getConnections() {
-        boolean seesOthers = !context.isAccountDropped();
-        return listSessions().stream()
-                .filter(other -> seesOthers || other.equals(session))
-                .map(other -> other.describeConnection(session.getLogins().isConfirmed()))
-                .sorted(Comparator.comparingLong(SessionMetadata.Connection::id))
-                .toList();
+        return new ActivityView(session, context).listConnections();
     }
 
     @Override
     public List<OpenTransaction> getOpenTransactions() {
-        return listSessions().stream()
-                .map(other -> other.describeTransaction(session.getLogins().isConfirmed()))
-                .filter(Objects::nonNull)
-                .toList();
+        return new ActivityView(session, context).listTransactions();
     }
 
     @Override
     public List<DigestSummary> getDigestSummaries() {
-        context.confirmLogin();
-        return session.getEngine().getStatementDigests().listSummaries();
-    }
-
-    private Collection<Session> listSessions() {
-        if (session.getLogins().mayBeOutdated()) {
-            throw Failures.createNotPrimaryError();
-        }
-        return session.getEngine().getSessions().getAll();
+        return new ActivityView(session, context).listDigests();
     }
 
     private SystemVariables getVariables(boolean global) {

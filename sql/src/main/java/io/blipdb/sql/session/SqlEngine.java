@@ -64,6 +64,8 @@ public final class SqlEngine implements AutoCloseable {
     private final DigestTable statementDigests = new DigestTable();
     private final SessionRegistry sessions;
     private final PeerSessions peerSessions;
+    private final ClusterActivity activity;
+    private final String nodeName;
     private final @Nullable ConnectionIdFile connectionIdFile;
     private final CatalogTransactions catalogTransactions;
     private final BinaryLog binaryLog;
@@ -99,6 +101,8 @@ public final class SqlEngine implements AutoCloseable {
         viewLease = new ViewLease(transactionManager, localCatalog);
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger(), transactionManager::isPrimary);
+        activity = new ClusterActivity(sessions, statementDigests, transactionManager.getActivityMessenger());
+        nodeName = options.nodeName();
         Path idPath = options.connectionIdFile();
         connectionIdFile =
                 idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
@@ -305,6 +309,14 @@ public final class SqlEngine implements AutoCloseable {
 
     NamedLockService getTableLocks() {
         return tableLocks;
+    }
+
+    ClusterActivity getActivity() {
+        return activity;
+    }
+
+    String getNodeName() {
+        return nodeName;
     }
 
     PeerSessions getPeerSessions() {

@@ -279,6 +279,7 @@ final class StatementAttempt implements ResultSink {
                 .recordResult(
                         updateResult.affectedRowCount(),
                         sentRowCount,
+                        control.getExaminedRowCount(),
                         state.getDiagnostics().getTotalCount());
         CallResult call = context.findCallResult();
         if (call != null && new CallReply(session, request, control).trySendResult(call, updateResult)) {

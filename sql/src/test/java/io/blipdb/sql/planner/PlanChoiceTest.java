@@ -99,4 +99,36 @@ class PlanChoiceTest extends SeatFixture {
         assertThat(first.queryRow("EXPLAIN ANALYZE SELECT * FROM events WHERE id < 3"))
                 .contains("key=PRIMARY", "rows=3 loops=1");
     }
+
+    @Test
+    void explainAnalyzeMeasuresEachTableOfAJoinAndOfASubquery() {
+        first.execute("""
+                CREATE TABLE hall (id INT PRIMARY KEY, is_open INT); INSERT INTO hall VALUES (1, 1), (2, 0), (3, 1), (4, 0);
+                CREATE TABLE stand (hall_id INT, id INT, PRIMARY KEY (hall_id, id)); INSERT INTO stand VALUES (1, 1), (1, 2), (1, 3), (2, 1)""");
+        String query =
+                "EXPLAIN ANALYZE SELECT STRAIGHT_JOIN stand.id, IF(stand.id > 9, (SELECT MAX(is_open + stand.id) FROM hall other), 0)"
+                        + " FROM hall JOIN stand ON hall_id = hall.id WHERE is_open = 1";
+
+        for (int executionCount = 0; executionCount < 2; executionCount++) {
+            assertThat(first.queryRow(query))
+                    .containsPattern("Select #1 .* rows=3 loops=1\\) \\(examined=7\\)")
+                    .containsPattern("table_name=hall,.* rows=2 loops=1\\) \\(examined=4\\)")
+                    .containsPattern("table_name=stand,.* rows=1.5 loops=2\\) \\(examined=1.5\\)")
+                    .containsPattern("table_name=other,.*never executed");
+        }
+    }
+
+    @Test
+    void ignoredOptimizerHintGivesAWarningInEachExecution() {
+        first.execute("PREPARE hinted FROM 'UPDATE /*+ no_index(events) */ events SET id = id WHERE id = 1'");
+        for (int executionCount = 0; executionCount < 3; executionCount++) {
+            first.queryRow(
+                    "SELECT /*+ MAX_EXECUTION_TIME(9000) JOIN_ORDER(a, b) */ 'SELECT /*+ BKA() */' FROM events WHERE id = 1");
+            assertThat(first.queryRow("SHOW WARNINGS")).contains("JOIN_ORDER is ignored");
+            first.execute("EXECUTE hinted");
+            assertThat(first.queryRow("SHOW WARNINGS")).contains("NO_INDEX is ignored");
+        }
+        first.queryRow("SELECT /*+ MAX_EXECUTION_TIME(9000) */ id /*+ BKA() */ FROM events WHERE id = 1");
+        assertThat(first.queryRow("SHOW COUNT(*) WARNINGS")).isEqualTo("0");
+    }
 }

@@ -90,7 +90,7 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
         var strictContext = new StrictEvaluationContext(context);
         long rowNumber = 0;
         for (JsonValue row : root == null ? List.<JsonValue>of() : rowPath.selectValues(root)) {
-            context.countExaminedRow();
+            context.countKeyedRow();
             rowNumber++;
             frame[rowSlot] = row;
             for (Field field : fields) {

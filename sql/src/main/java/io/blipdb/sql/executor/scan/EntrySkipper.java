@@ -37,6 +37,7 @@ final class EntrySkipper {
                 return;
             }
             skippedCount += entryCount;
+            context.addExaminedRows(entryCount);
             context.countWork(entryCount == 1 ? RowWork.SCANNED : RowWork.KEYED);
         }
     }

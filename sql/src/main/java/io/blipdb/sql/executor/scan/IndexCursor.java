@@ -146,7 +146,7 @@ final class IndexCursor implements Cursor {
     private int moveCursor(int maxCount) {
         while (!remainingRanges.isEmpty()) {
             if (cursor == null) {
-                context.countExaminedRow();
+                context.countKeyedRow();
                 cursor = opener.openRange(remainingRanges.getFirst(), reverse);
             }
             int entryCount = maxCount > 1 ? cursor.skipEntries(maxCount) : cursor.next() ? 1 : 0;

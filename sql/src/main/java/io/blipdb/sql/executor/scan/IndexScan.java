@@ -82,7 +82,7 @@ public record IndexScan(
                 context);
         for (int index = 0; index < keyRanges.size(); index++) {
             KeyRange range = keyRanges.get(reverse ? keyRanges.size() - 1 - index : index);
-            context.countExaminedRow();
+            context.countKeyedRow();
             if (!(range.isPoint()
                     ? readPoint(range.from(), skipper, frame, context, consumer)
                     : readEntries(openRange(range, reverse, context), skipper, frame, context, consumer))) {
@@ -206,6 +206,7 @@ public record IndexScan(
         if (value == null) {
             return false;
         }
+        context.addExaminedRows(1);
         context.chargeStoredRow(value.length);
         decoder.decode(key, value, frame, frameOffset);
         if (signedZeros != null && signedZeros.containsZero(frame, frameOffset)) {

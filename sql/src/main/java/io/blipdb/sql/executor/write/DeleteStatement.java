@@ -121,7 +121,7 @@ public record DeleteStatement(
         if (deletion.row() != null) {
             return deletion.row();
         }
-        context.getStatement().countExaminedRow();
+        context.getStatement().countKeyedRow();
         byte[] value = TargetSlots.readLockedValue(deletion.key(), context.getStatement());
         return new StoredRow(deletion.key(), writer.getTable().getLayout().decodeRow(value));
     }

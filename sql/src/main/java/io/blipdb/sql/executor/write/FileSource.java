@@ -69,7 +69,7 @@ public record FileSource(
         List<@Nullable String> fields = new ArrayList<>();
         long recordCount = 0;
         for (DelimitedReader counter = openReader(content); counter.readRecord(fields, targets.size()); recordCount++) {
-            context.getStatement().countExaminedRow();
+            context.getStatement().countKeyedRow();
         }
         DelimitedReader reader = openReader(content);
         return new Rows(recordCount, RowOrigin.FILE, row -> {

@@ -49,7 +49,7 @@ final class InsertExecution {
         writer.requireCurrentSchema(context);
         InsertSource.Rows rows = plan.source().openRows(frame, context);
         for (long rowNumber = 1; rowNumber <= rows.rowCount(); rowNumber++) {
-            statement.countExaminedRow();
+            statement.countKeyedRow();
             context.startRow(rows.origin(), rowNumber);
             @Nullable
             Object[] row =

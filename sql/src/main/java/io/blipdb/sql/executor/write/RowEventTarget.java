@@ -110,7 +110,7 @@ final class RowEventTarget {
                             .formatted(table.getQualifiedName()));
         }
         for (RowEvent.Change change : event.changes()) {
-            context.getStatement().countExaminedRow();
+            context.getStatement().countKeyedRow();
             // MariaDB logs the new state of a sequence as an insert. Its empty before-image matches the only row.
             StoredRow oldRow = event.kind() == RowEvent.Kind.INSERT && !isSequence
                     ? null
@@ -265,7 +265,7 @@ final class RowEventTarget {
         try (Cursor cursor = context.getTransaction()
                 .scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
-                context.getStatement().countExaminedRow();
+                context.getStatement().countKeyedRow();
                 byte[] key = index == null ? cursor.getKey() : index.getPrimaryKey(cursor.getKey(), cursor.getValue());
                 byte[] value = index == null
                         ? cursor.getValue()

@@ -1,8 +1,11 @@
 package io.blipdb.sql.planner.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.executor.MeasuredRows;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.type.SqlType;
@@ -16,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of EXPLAIN, one per table in join order, while the chosen plan is built. */
@@ -62,6 +67,28 @@ public final class Explanation {
     private final Set<RequiredPrivilege> viewPrivileges = new HashSet<>();
     private int alternativeDepth;
 
+    /** The frame slot of each table's measurements, for EXPLAIN ANALYZE alone. */
+    private @Nullable Map<SourceTable, Integer> measurementSlots;
+
+    /** Makes the plans that are built from now on measure each table. */
+    public void enableMeasurement() {
+        measurementSlots = new HashMap<>();
+    }
+
+    /** Returns {@code source}, measured if that is enabled. All alternatives for {@code table} share the totals. */
+    RowSource measureStep(SourceTable table, RowSource source, IntSupplier slotAllocator) {
+        return measurementSlots == null
+                ? source
+                : new MeasuredRows(source, measurementSlots.computeIfAbsent(table, _ -> slotAllocator.getAsInt()));
+    }
+
+    /** Returns the slot of the measurements for each row of {@link #createRows} that has a table. */
+    public List<Integer> listMeasurementSlots() {
+        return streamSteps()
+                .map(step -> requireNonNull(requireNonNull(measurementSlots).get(step.table)))
+                .toList();
+    }
+
     /** Records a privilege that the reader needs because the rows reveal the definition of a view. */
     public void requireViewPrivilege(Privilege privilege, QualifiedName object) {
         viewPrivileges.add(RequiredPrivilege.ofTable(privilege, object.database(), object.name()));
@@ -106,8 +133,7 @@ public final class Explanation {
         boolean isSimple =
                 steps.keySet().stream().allMatch(table -> table.getBlock().selectType() == SelectType.PRIMARY);
         Set<Block> startedBlocks = new HashSet<>();
-        steps.values().stream()
-                .sorted(Comparator.comparingInt(step -> step.table.getBlock().id()))
+        streamSteps()
                 .forEachOrdered(step -> rows.add(createRow(step, isSimple, startedBlocks.add(step.table.getBlock()))));
         if (rows.isEmpty()) {
             rows.add(new @Nullable Object[] {
@@ -115,6 +141,11 @@ public final class Explanation {
             });
         }
         return rows;
+    }
+
+    private Stream<Step> streamSteps() {
+        return steps.values().stream()
+                .sorted(Comparator.comparingInt(step -> step.table.getBlock().id()));
     }
 
     private @Nullable Object[] createRow(Step step, boolean isSimple, boolean isFirstOfBlock) {

@@ -165,9 +165,9 @@ final class TableInput implements JoinInput {
                         planner.planScan(path, Conjunct.getConditions(findFilters(path, available)), order)))
                 .reduce(Plan::chooseCheaper)
                 .map(scan -> scan.addOperator(source -> {
-                    explainStep(scan, available);
+                    RowSource step = explainStep(scan, available, source);
                     state.getExplanation().addNote(relation, "Using index for group-by");
-                    return source;
+                    return step;
                 }))
                 .orElse(null);
     }
@@ -262,16 +262,17 @@ final class TableInput implements JoinInput {
                 .mapToDouble(subquery -> subquery.estimateFilterCost(rowCount))
                 .sum();
         return access.addOperator(rowCount, subqueryCost / Math.max(1, access.rowCount()), source -> {
-            explainStep(access, available);
-            return Conjunct.addFilter(source, findFilters(access.drivingPath(), available));
+            return explainStep(
+                    access, available, Conjunct.addFilter(source, findFilters(access.drivingPath(), available)));
         });
     }
 
-    private void explainStep(Plan access, long available) {
+    private RowSource explainStep(Plan access, long available, RowSource source) {
         state.getExplanation().addStep(table, access.rowCount(), (available & relevantDependencies) != 0);
         if (!findConjuncts(available).isEmpty()) {
             state.getExplanation().addNote(relation, "Using where");
         }
+        return state.getExplanation().measureStep(table, source, state::allocateSlot);
     }
 
     /** Returns the conjuncts that {@code path} does not enforce, those with subqueries last. */

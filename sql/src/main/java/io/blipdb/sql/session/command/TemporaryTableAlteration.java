@@ -75,7 +75,7 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
         TableAlteration.rejectImplicitZeroDates(source, target, () -> !values.isEmpty(), context);
         try (Transaction snapshot = context.getTransactionManager().beginLocalRead()) {
             for (byte[] value : values) {
-                context.countExaminedRow();
+                context.countKeyedRow();
                 @Nullable
                 Object[] row = converter.convertRow(snapshot, source.getLayout().decodeRow(value), null);
                 if (rules.getColumns().stream()

@@ -20,6 +20,7 @@ public final class StatementDigest {
         ELAPSED_NANOS,
         MAX_NANOS,
         SENT_ROW_COUNT,
+        EXAMINED_ROW_COUNT,
         AFFECTED_ROW_COUNT,
         WARNING_COUNT,
         ERROR_COUNT
@@ -57,7 +58,8 @@ public final class StatementDigest {
         addValue(Total.ERROR_COUNT, 1);
     }
 
-    public void recordResult(long affectedRows, long sentRows, long warnings) {
+    public void recordResult(long affectedRows, long sentRows, long examinedRows, long warnings) {
+        addValue(Total.EXAMINED_ROW_COUNT, examinedRows);
         addValue(Total.AFFECTED_ROW_COUNT, affectedRows);
         addValue(Total.SENT_ROW_COUNT, sentRows);
         addValue(Total.WARNING_COUNT, warnings);
@@ -78,6 +80,7 @@ public final class StatementDigest {
                 streamStripes(Total.WARNING_COUNT).sum(),
                 streamStripes(Total.AFFECTED_ROW_COUNT).sum(),
                 streamStripes(Total.SENT_ROW_COUNT).sum(),
+                streamStripes(Total.EXAMINED_ROW_COUNT).sum(),
                 firstSeen,
                 Instant.now().minusNanos(System.nanoTime() - lastSeenNanos));
     }

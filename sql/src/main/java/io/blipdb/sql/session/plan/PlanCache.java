@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.parser.OptimizerHints;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.ShapeCache;
@@ -115,7 +116,12 @@ public final class PlanCache {
 
     public Plan createUncachedPlan(Statement syntax, List<SqlType> parameterTypes, PlanRequest request) {
         return createUncachedPlan(
-                () -> syntax, NESTED_TOKEN_COUNT, request.state().getPlanningSettings(), parameterTypes, request);
+                () -> syntax,
+                NESTED_TOKEN_COUNT,
+                List.of(),
+                request.state().getPlanningSettings(),
+                parameterTypes,
+                request);
     }
 
     /** Returns the plan of a statement of a stored program. {@code planKey} identifies both it and {@code variableTypes}. */
@@ -125,16 +131,22 @@ public final class PlanCache {
                 new Key(planKey, settings, List.of()),
                 request,
                 () -> createUncachedPlan(
-                        () -> syntax, SyntaxSize.estimateTokenCount(planKey), settings, variableTypes, request));
+                        () -> syntax,
+                        SyntaxSize.estimateTokenCount(planKey),
+                        List.of(),
+                        settings,
+                        variableTypes,
+                        request));
     }
 
     Plan createUncachedPlan(
             Supplier<Statement> parser,
             long tokenCount,
+            List<String> ignoredHints,
             PlanningSettings settings,
             List<SqlType> parameterTypes,
             PlanRequest request) {
-        return planner.planStatement(parser, tokenCount, settings, parameterTypes, request);
+        return planner.planStatement(parser, tokenCount, ignoredHints, settings, parameterTypes, request);
     }
 
     @Nullable
@@ -177,6 +189,8 @@ public final class PlanCache {
                         () -> parsePrepared(key.text(), key.settings().parserOptions())
                                 .statement(),
                         SyntaxSize.estimateTokenCount(key.text()),
+                        OptimizerHints.listIgnoredHints(
+                                key.text(), 0, key.settings().parserOptions()),
                         key.settings(),
                         key.parameterTypes(),
                         request));

@@ -12,7 +12,6 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.ddl.table.ParsePhaseChecks;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.AnalyzedQueryStatement;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.write.RowEventStatement;
@@ -76,12 +75,14 @@ public final class StatementPlanner {
     Plan planStatement(
             Supplier<Statement> parser,
             long tokenCount,
+            List<String> ignoredHints,
             PlanningSettings settings,
             List<SqlType> parameterTypes,
             PlanRequest request) {
         if (Thread.currentThread().isVirtual()) {
             // PlanningMemory needs the thread's allocation counter, which only a platform thread has.
-            var planning = new FutureTask<>(() -> planStatement(parser, tokenCount, settings, parameterTypes, request));
+            var planning = new FutureTask<>(
+                    () -> planStatement(parser, tokenCount, ignoredHints, settings, parameterTypes, request));
             platformExecutor.execute(planning);
             try {
                 return Uninterruptibles.getUninterruptibly(planning);
@@ -91,11 +92,13 @@ public final class StatementPlanner {
             }
         }
         var memory = new PlanningMemory(MemoryAccount.STATEMENT_POOL, tokenCount);
-        return memory.executePlanning(() -> createPlan(parser.get(), settings, parameterTypes, request, memory));
+        return memory.executePlanning(
+                () -> createPlan(parser.get(), ignoredHints, settings, parameterTypes, request, memory));
     }
 
     private Plan createPlan(
             Statement syntax,
+            List<String> ignoredHints,
             PlanningSettings settings,
             List<SqlType> parameterTypes,
             PlanRequest request,
@@ -135,6 +138,7 @@ public final class StatementPlanner {
                 syntax instanceof Query query && query.getFirstBlock() instanceof QueryBody.Select select
                         ? select.timeoutMillis()
                         : 0,
+                ignoredHints,
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
                 new WorkHistory(),
@@ -199,10 +203,7 @@ public final class StatementPlanner {
             case Query query -> QueryPlanner.planSelect(query, context);
             case Statement.SelectInto selectInto -> QueryPlanner.planSelectInto(selectInto, context);
             case Statement.Explain explain -> QueryPlanner.planExplain(explain, context);
-            case Statement.ExplainAnalyze(Query query) ->
-                new AnalyzedQueryStatement(
-                        QueryPlanner.planQuery(query, context),
-                        QueryPlanner.planExplain(new Statement.Explain(query, "TREE"), context));
+            case Statement.ExplainAnalyze(Query query) -> QueryPlanner.planAnalysis(query, context);
             case WriteStatement write -> WritePlanner.plan(write, context);
             case SchemaStatement schema -> new TemporaryTablePlanner(context, catalogService).planStatement(schema);
             case AccountStatement account -> catalogService.plan(account, context);

@@ -65,6 +65,7 @@ public final class TextStatement implements StatementSource {
         long tokenCount = shapeKey == null
                 ? shape.getSkippedTokenCount() + MAX_KEY_TOKEN_COUNT
                 : SyntaxSize.estimateTokenCount(shapeKey);
-        return cache.createUncachedPlan(this::getSyntax, tokenCount, settings, types, request);
+        return cache.createUncachedPlan(
+                this::getSyntax, tokenCount, shape.listIgnoredHints(), settings, types, request);
     }
 }

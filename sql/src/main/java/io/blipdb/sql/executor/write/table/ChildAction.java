@@ -82,7 +82,7 @@ final class ChildAction {
         try (Cursor cursor = context.getTransaction()
                 .scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.EXISTENCE, LockMode.SHARED)) {
             while (cursor.next()) {
-                context.getStatement().countExaminedRow();
+                context.getStatement().countKeyedRow();
                 if (!writesChildren(action)) {
                     throw createError();
                 }
