@@ -109,10 +109,6 @@ public final class Payloads {
         return payload.length >= DATA_OFFSET && payload[0] == FRAGMENT;
     }
 
-    public static boolean startsWith(byte[] payload, int type) {
-        return isFragment(payload) && isFirstFragment(payload) && payload.length > DATA_OFFSET && payload[DATA_OFFSET] == type;
-    }
-
     public static boolean isFirstFragment(byte[] fragment) {
         return (fragment[FLAGS_OFFSET] & FIRST_FLAG) != 0;
     }

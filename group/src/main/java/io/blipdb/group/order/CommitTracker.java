@@ -1,8 +1,5 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.format.Payloads;
-import io.blipdb.group.log.LogEntry;
-import io.blipdb.group.ClaimPrototype;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.state.NodeContext;
@@ -28,13 +25,6 @@ public final class CommitTracker {
 
     public void advanceState() {
         LogPosition acknowledged = replica.getDurability().getAcknowledged();
-        while (ClaimPrototype.getMode() == ClaimPrototype.UNSYNCED_LOG && acknowledged.seqno() < replica.getLast().seqno()) {
-            LogEntry next = replica.getLog().getCached(acknowledged.seqno() + 1);
-            if (next == null || next.epoch() != acknowledged.epoch() || !Payloads.startsWith(next.payload(), 0x30)) {
-                break;
-            }
-            acknowledged = new LogPosition(next.epoch(), next.seqno());
-        }
         if (acknowledged.isAfter(announced)) {
             announced = acknowledged;
             context.peers().getLocal().recordAcknowledgement(acknowledged);

@@ -186,7 +186,7 @@ public final class Applier {
 
     /** Applies at least one queued batch, if there is any, together with those behind it up to a size limit. */
     public void applyQueuedBatches(Listener listener) {
-        if (receiveQueue.isEmpty() && !hasDueLocalEntry()) {
+        if (receiveQueue.isEmpty()) {
             return;
         }
         capture.awaitCapacity();
@@ -198,10 +198,6 @@ public final class Applier {
             sizeBytes += certifyBatch(batch, listener);
             certifiedDeliveryCount += batch.deliveries().size();
         }
-        while (hasDueLocalEntry()) {
-            Delivery.Message message = lockManager.getOutbox().localEntries.remove();
-            locks.applyEntry(message, certifier);
-        }
         endBatch(listener);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
         counters.increment(Counter.APPLIED_BATCHES);
@@ -209,11 +205,6 @@ public final class Applier {
         if (isFlushNeeded) {
             startPacedFlush();
         }
-    }
-
-    private boolean hasDueLocalEntry() {
-        Delivery.Message message = lockManager.getOutbox().localEntries.peek();
-        return message != null && message.seqno() <= position.seqno();
     }
 
     /** Receives a message of {@link Channel#PREVIEWS}. */

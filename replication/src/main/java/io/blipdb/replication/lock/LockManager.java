@@ -614,13 +614,7 @@ public final class LockManager {
 
     /** Returns an access for which {@code writeset} must be rejected, or null. */
     public @Nullable Access findLockedAccess(Writeset writeset) {
-        // The tables differ between the nodes, so their verdicts cannot count.
-        var _ = sharedTable.findLockedAccess(writeset);
-        return null;
-    }
-
-    public LockOutbox getOutbox() {
-        return outbox;
+        return sharedTable.findLockedAccess(writeset);
     }
 
     public void releaseCommitted(long transactionId, long seqno) {

@@ -1,12 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.group.Delivery;
-import io.blipdb.group.BarrierCallback;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.Queue;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
@@ -43,7 +36,6 @@ public final class LockOutbox {
     public static final class Entry implements TimedBroadcast {
         final List<LockCommand> commands;
         private long broadcastNanos;
-        private boolean isLocal;
 
         private Entry(List<LockCommand> commands) {
             this.commands = commands;
@@ -73,9 +65,6 @@ public final class LockOutbox {
 
     private List<LockCommand> queuedCommands = new ArrayList<>();
     private boolean isSending;
-    final Set<Long> localTransactionIds = ConcurrentHashMap.newKeySet();
-    public final Queue<Delivery.Message> localEntries = new ConcurrentLinkedQueue<>();
-    public volatile Runnable localEntryListener = () -> {};
 
     LockOutbox(Group group, Ticker ticker) {
         this.group = group;
@@ -114,21 +103,7 @@ public final class LockOutbox {
     void flushCommands() {
         for (List<Entry> due = takeDueEntries(false); !due.isEmpty(); due = takeDueEntries(true)) {
             for (Entry entry : due) {
-                byte[] payload = LockEntryFormat.encodeEntry(entry.commands);
-                if (!entry.isLocal) {
-                    group.broadcast(payload, entry);
-                    continue;
-                }
-                group.requestBarrier(new BarrierCallback() {
-                    @Override
-                    public void onBarrier(long seqno) {
-                        localEntries.add(new Delivery.Message(seqno, group.getLocalMemberId(), payload, entry));
-                        localEntryListener.run();
-                    }
-
-                    @Override
-                    public void onNonPrimary() {}
-                });
+                group.broadcast(LockEntryFormat.encodeEntry(entry.commands), entry);
             }
         }
     }
@@ -149,15 +124,7 @@ public final class LockOutbox {
         if (!isSending) {
             return List.of();
         }
-        List<Entry> due = new ArrayList<>();
-        queuedCommands.stream()
-                .collect(Collectors.groupingBy(command -> localTransactionIds.contains(command.transactionId())))
-                .forEach((isLocal, commands) -> {
-                    for (Entry entry : partitionCommands(commands)) {
-                        entry.isLocal = isLocal;
-                        due.add(entry);
-                    }
-                });
+        List<Entry> due = partitionCommands(queuedCommands);
         queuedCommands = new ArrayList<>();
         for (Entry entry : due) {
             entry.broadcastNanos = ticker.read();

@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.group.ClaimPrototype;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionException;
@@ -159,7 +158,6 @@ final class LockRequests {
             sendCommand(owner, new LockCommand.Release(owner.id, 0));
         } else {
             owners.remove(owner.id);
-            outbox.localTransactionIds.remove(owner.id);
         }
         owner.isEnded = true;
         owner.updateLockNanos = null;
@@ -177,7 +175,6 @@ final class LockRequests {
         }
         if (--owner.pendingCommandCount == 0 && owner.isEnded) {
             owners.remove(owner.id);
-            outbox.localTransactionIds.remove(owner.id);
         }
     }
 
@@ -396,9 +393,6 @@ final class LockRequests {
         if (!owner.hasSentCommand) {
             owner.hasSentCommand = true;
             owners.put(owner.id, owner);
-            if (ClaimPrototype.getMode() == ClaimPrototype.SEQUENCER) {
-                outbox.localTransactionIds.add(owner.id);
-            }
         }
         owner.pendingCommandCount++;
         if (command.releasesLocks()) {

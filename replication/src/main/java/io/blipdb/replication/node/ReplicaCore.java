@@ -163,7 +163,6 @@ public final class ReplicaCore {
         transactionManager = new ReplicaTransactionManager(
                 messenger, activityMessenger, services, store, group, applier, viewProgress, fullCopies, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
-        locks.getOutbox().localEntryListener = applyTask::schedule;
         tickTasks = List.of(
                 new CoalescedTask(applyExecutor, () -> applier.onTick(events)),
                 new CoalescedTask(applyExecutor, verifier::onTick),
