@@ -39,7 +39,10 @@ final class OnSaleModel {
     static final int ROWS_PER_LOAD = 500;
     static final int SEATS_PER_EVENT = 10_000;
 
-    private static final int EVENTS_ON_SALE = 100;
+    /** Each client machine has its own events, so the seats that are read far exceed those of one. */
+    private static final int CLIENT_MACHINE_COUNT = 5;
+
+    private static final int EVENTS_PER_MACHINE = 100;
     private static final int WRITESETS_PER_EVENT = 12_000;
     private static final int CLIENT_COUNT = 20;
     private static final int CHANNEL_COUNT = 150;
@@ -80,7 +83,7 @@ final class OnSaleModel {
     }
 
     static long computeEventCount(long writesetCount) {
-        return EVENTS_ON_SALE + writesetCount / WRITESETS_PER_EVENT + 1;
+        return CLIENT_MACHINE_COUNT * EVENTS_PER_MACHINE + writesetCount / WRITESETS_PER_EVENT + 1;
     }
 
     List<Delivery> openChannels() {
@@ -211,7 +214,9 @@ final class OnSaleModel {
 
     /** The rank of the event is Zipf-distributed, and the front seats are the most popular. */
     private long chooseSeat(RandomGenerator choices) {
-        long event = saleCount / WRITESETS_PER_EVENT + (long) Math.pow(EVENTS_ON_SALE, choices.nextDouble());
+        long rank = (long) Math.pow(EVENTS_PER_MACHINE, choices.nextDouble()) - 1;
+        long event = (saleCount / WRITESETS_PER_EVENT / CLIENT_MACHINE_COUNT + rank) * CLIENT_MACHINE_COUNT
+                + choices.nextInt(CLIENT_MACHINE_COUNT);
         double uniform = choices.nextDouble();
         return event * SEATS_PER_EVENT + (long) (uniform * uniform * (SEATS_PER_EVENT - 20));
     }

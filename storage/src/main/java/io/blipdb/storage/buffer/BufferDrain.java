@@ -6,9 +6,8 @@ import com.google.common.collect.Sets;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.Store;
+import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.cache.CachedSnapshot;
-import io.blipdb.storage.index.SearchKey;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a sealed buffer to the backing store, in stages. A stage ends at each version that a snapshot reads and at
@@ -48,9 +46,7 @@ final class BufferDrain {
                 .toArray();
     }
 
-    /**
-     * Flushes, and returns a backing snapshot for each version. The last inherits the cache of {@code previousBase}.
-     */
+    /** Flushes, updates the cache of {@code previousBase}, and returns a backing snapshot for each version. */
     NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase, RecoveryPoint recoveryPoint) {
         NavigableMap<Long, CachedSnapshot> baseByVersion = new TreeMap<>();
         List<AddressList> stages = partitionEntries();
@@ -64,7 +60,12 @@ final class BufferDrain {
                     batches.forEach(backingStore::write);
                 }
                 if (snapshotVersions.contains(stageEnds[index])) {
-                    baseByVersion.put(stageEnds[index], new CachedSnapshot(backingStore.createSnapshot()));
+                    StoreSnapshot source = backingStore.createSnapshot();
+                    baseByVersion.put(
+                            stageEnds[index],
+                            index == stageEnds.length - 1
+                                    ? previousBase.createSuccessor(source)
+                                    : previousBase.createIntermediate(source));
                 }
                 Mutation rangeDeletion = rangeDeletionByAddress.get(stageEnds[index]);
                 if (rangeDeletion != null) {
@@ -78,7 +79,7 @@ final class BufferDrain {
             baseByVersion.values().forEach(CachedSnapshot::release);
             throw failure;
         }
-        baseByVersion.lastEntry().getValue().inheritCache(previousBase, this::listMutations);
+        previousBase.applyChanges(new BufferChanges(buffer, pacer));
         return baseByVersion;
     }
 
@@ -100,28 +101,5 @@ final class BufferDrain {
             stages.get(stageIndex).addAddress(address);
             address = stageIndex == 0 ? NO_ADDRESS : buffer.findVisibleAddress(address, stageEnds[stageIndex - 1]);
         }
-    }
-
-    private @Nullable List<Mutation> listMutations(SearchKey from, SearchKey to, int maxCount) {
-        pacer.finishStep();
-        for (WriteBuffer.RangeTombstone tombstone : buffer.getRangeTombstones()) {
-            if (tombstone.overlapsRange(from.bytes(), to.bytes())) {
-                return null;
-            }
-        }
-        List<Mutation> mutations = new ArrayList<>();
-        var cursor = new TrieCursor(from.bytes(), to.bytes(), false);
-        while (mutations.size() <= maxCount) {
-            long address = buffer.findNextAddress(cursor, buffer.getVersion());
-            if (address == NO_ADDRESS) {
-                return mutations;
-            }
-            Entry entry = buffer.getArena().getEntry(address);
-            if (entry.isSpilled()) {
-                return null;
-            }
-            mutations.add(entry.toMutation());
-        }
-        return null;
     }
 }

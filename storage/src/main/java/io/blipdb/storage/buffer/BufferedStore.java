@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BufferedStore implements Store {
     private static final long MAX_BUFFER_BYTES = 160 << 20;
+    private static final int BUFFER_COUNT = 3;
 
     /** Three buffers and their log entries must fit in the margin, with room to spare for deletions. */
     private static final int BUFFERS_PER_DISK_MARGIN = 10;
@@ -79,18 +80,18 @@ public final class BufferedStore implements Store {
     }
 
     /**
-     * Takes ownership of {@code backingStore}. Half of {@code heapBytes} is for the active buffer and two sealed ones,
-     * a quarter for the cache, and a quarter for the pages that a drain replaces. A buffer that outgrows even the
-     * largest transaction keeps its further values in {@code spillDirectory}.
+     * Takes ownership of {@code backingStore}. At most half of {@code heapBytes} is for the active buffer and two sealed
+     * ones, and the rest for the cache. A buffer that outgrows even the largest transaction
+     * keeps its further values in {@code spillDirectory}.
      */
     public BufferedStore(Store backingStore, long heapBytes, @Nullable Path spillDirectory) {
         checkArgument(heapBytes > 0, "heapBytes must be positive, but is %s", heapBytes);
         this.backingStore = backingStore;
         this.bufferCapacityBytes = Longs.min(
-                heapBytes / 6,
+                heapBytes / 2 / BUFFER_COUNT,
                 backingStore.getDiskSpace().getMarginBytes() / BUFFERS_PER_DISK_MARGIN,
                 MAX_BUFFER_BYTES);
-        this.cacheCapacityBytes = heapBytes / 4;
+        this.cacheCapacityBytes = heapBytes - BUFFER_COUNT * bufferCapacityBytes;
         this.spillThresholdBytes = heapBytes / 3 * 2;
         this.spillDirectory = spillDirectory;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
@@ -286,9 +287,8 @@ public final class BufferedStore implements Store {
 
     private SnapshotRegistry createRegistry() {
         drainedSeqno = backingStore.getDurableSeqno();
-        var base = new CachedSnapshot(backingStore.createSnapshot());
-        base.enableCache(cacheCapacityBytes, cacheExecutor);
-        return new SnapshotRegistry(buffer, base);
+        return new SnapshotRegistry(
+                buffer, new CachedSnapshot(backingStore.createSnapshot(), cacheCapacityBytes, cacheExecutor));
     }
 
     private void drainBuffer(WriteBuffer sealed, RecoveryPoint recoveryPoint, DrainPacer pacer) {

@@ -23,9 +23,21 @@ final class KeyGaps {
     /** Counts the additions, and so orders the uses of the gaps. */
     private final long generation;
 
+    /** A bit for the first four bytes of each key in a gap, which name its index, modulo 64. It spares most puts a search. */
+    private final long indexMask;
+
     private KeyGaps(List<KeyGap> gaps, long generation) {
         this.gaps = gaps;
         this.generation = generation;
+        long mask = 0;
+        for (KeyGap gap : gaps) {
+            long firstIndex = SearchKey.readFragment(gap.getStart().bytes(), 0);
+            long lastIndex = SearchKey.readFragment(gap.getEnd().bytes(), 0);
+            for (long index = firstIndex; index <= Math.min(lastIndex, firstIndex + Long.SIZE); index++) {
+                mask |= 1L << index;
+            }
+        }
+        this.indexMask = mask;
     }
 
     /** The arrays are copied, because they may belong to the caller of a scan. */
@@ -95,6 +107,9 @@ final class KeyGaps {
 
     /** Returns gaps that do not contain {@code liveKey}. */
     KeyGaps excludeKey(byte[] liveKey) {
+        if ((indexMask & (1L << SearchKey.readFragment(liveKey, 0))) == 0) {
+            return this;
+        }
         SearchKey key = SearchKey.of(liveKey);
         int index = findFirstEndingAfter(key);
         if (index == gaps.size() || key.isBefore(gaps.get(index).getStart())) {

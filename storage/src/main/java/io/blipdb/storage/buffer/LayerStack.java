@@ -3,6 +3,7 @@ package io.blipdb.storage.buffer;
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.CacheMissException;
+import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
@@ -22,7 +23,16 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
                 return entry.isTombstone() ? null : entry.copyValue();
             }
         }
-        return base.findValue(key, cacheOnly);
+        return base.findValue(key, hasWholeOldestBuffer(), cacheOnly);
+    }
+
+    StoreCursor openBaseCursor(SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
+        return base.openCursor(from, to, hasWholeOldestBuffer(), reverse, cacheOnly);
+    }
+
+    /** A buffer is sealed before the next one is added, and the oldest one is the next to be drained. */
+    private boolean hasWholeOldestBuffer() {
+        return layers.length > 1;
     }
 
     /** Counts the buffered entries in a range, including tombstones and overwrites of older layers. */

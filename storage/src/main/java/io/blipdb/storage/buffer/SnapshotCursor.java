@@ -181,7 +181,7 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
 
     private byte @Nullable [] openLayers(LayerStack stack, SearchKey start, SearchKey end) {
         layerCount = stack.layers().length;
-        var base = new BaseCursor(stack.base().openCursor(start, end, reverse, cacheOnly), layerCount, this);
+        var base = new BaseCursor(stack.openBaseCursor(start, end, reverse, cacheOnly), layerCount, this);
         baseCursor = base;
         newestLayer = null;
         for (int index = layerCount - 1; index >= 0; index--) {

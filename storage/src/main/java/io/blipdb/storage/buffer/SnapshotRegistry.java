@@ -105,20 +105,17 @@ final class SnapshotRegistry {
             }
         }
         baseByVersion.values().forEach(CachedSnapshot::release);
-        retireBase(previousBase);
+        previousBase.releaseRecentRows();
+        previousBase.release();
     }
 
     /** No drain may be running. Open snapshots stay valid. */
     synchronized void close() {
         if (!closed) {
             closed = true;
-            retireBase(stack.base());
+            stack.base().closeCache();
+            stack.base().release();
         }
-    }
-
-    private static void retireBase(CachedSnapshot base) {
-        base.disableCache();
-        base.release();
     }
 
     private static long getOldestVersion(LayerStack stack) {

@@ -1,7 +1,5 @@
 package io.blipdb.storage.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import io.blipdb.storage.ReferenceCount;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
@@ -9,7 +7,12 @@ import io.blipdb.storage.index.SearchKey;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A reference-counted snapshot that is read through a {@link PageCache} while it is the latest one. Thread-safe. */
+/**
+ * A reference-counted snapshot that is read through the {@link PageCache} of its store. Thread-safe.
+ *
+ * <p>With {@code hasNextChanges}, the caller reads all changes of the next generation from elsewhere, in preference to
+ * this snapshot. It may then use the pages that already have them.
+ */
 public final class CachedSnapshot {
     /** Reading this many pages costs about as much as the seek through every sorted run that precedes it. */
     private static final int SCAN_PAGE_COUNT = 4;
@@ -18,26 +21,50 @@ public final class CachedSnapshot {
 
     private final StoreSnapshot source;
     private final ReferenceCount referenceCount = new ReferenceCount();
-    private volatile @Nullable PageCache cache;
+    private final PageCache pages;
+    private final int generation;
 
-    /** Takes ownership of {@code source}, and starts with one reference and no cache. */
-    public CachedSnapshot(StoreSnapshot source) {
+    /** Only the latest snapshot has them, so those of long transactions do not each retain their own. */
+    private volatile @Nullable RecentRows recentRows;
+
+    /**
+     * Takes ownership of {@code source}, and starts with one reference and an empty cache. {@code executor} runs
+     * evictions, and loads that need the disk.
+     */
+    public CachedSnapshot(StoreSnapshot source, long capacityBytes, Executor executor) {
+        this(source, new PageCache(capacityBytes, executor), 0, new RecentRows());
+    }
+
+    private CachedSnapshot(StoreSnapshot source, PageCache pages, int generation, @Nullable RecentRows recentRows) {
         this.source = source;
+        this.pages = pages;
+        this.generation = generation;
+        this.recentRows = recentRows;
     }
 
-    /** {@code executor} runs evictions, and loads that need the disk. */
-    public void enableCache(long capacityBytes, Executor executor) {
-        cache = new PageCache(capacityBytes, executor, new AdmissionPolicy(), 0);
+    /** Wraps the snapshot of the next generation. It must not be read before {@link #applyChanges} has returned. */
+    public CachedSnapshot createSuccessor(StoreSnapshot nextSource) {
+        return new CachedSnapshot(nextSource, pages, generation + 1, new RecentRows());
     }
 
-    /** Enables the cache with the pages of {@code previous}, from which this snapshot differs by {@code changes}. */
-    public void inheritCache(CachedSnapshot previous, ChangeSource changes) {
-        cache = requireNonNull(previous.cache).createSuccessor(changes);
+    /** Like {@link #createSuccessor}, for a snapshot with only some changes. It uses the pages that have none. */
+    public CachedSnapshot createIntermediate(StoreSnapshot nextSource) {
+        return new CachedSnapshot(nextSource, pages, generation, null);
     }
 
-    public void disableCache() {
-        requireNonNull(cache).close();
-        cache = null;
+    /** Updates the cache with the {@code changes} that lead from this snapshot, the latest one, to its successor. */
+    public void applyChanges(ChangeSource changes) {
+        pages.applyChanges(changes);
+    }
+
+    public void releaseRecentRows() {
+        recentRows = null;
+    }
+
+    /** Releases the pages of all generations. Their snapshots stay valid. */
+    public void closeCache() {
+        releaseRecentRows();
+        pages.close();
     }
 
     /** Adds a reference. The caller must already hold one. */
@@ -53,8 +80,8 @@ public final class CachedSnapshot {
     }
 
     /** See {@link StoreSnapshot#get}. */
-    public byte @Nullable [] findValue(SearchKey key, boolean cacheOnly) {
-        Page page = findPage(key);
+    public byte @Nullable [] findValue(SearchKey key, boolean hasNextChanges, boolean cacheOnly) {
+        Page page = pages.findPage(key, getMaxGeneration(hasNextChanges));
         if (page == null) {
             return readFromSource(key, cacheOnly);
         }
@@ -63,20 +90,19 @@ public final class CachedSnapshot {
     }
 
     /** See {@link StoreSnapshot#scan}. */
-    public StoreCursor openCursor(SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
-        return new PageCursor(this, source, from, to, reverse, cacheOnly);
+    public StoreCursor openCursor(
+            SearchKey from, SearchKey to, boolean hasNextChanges, boolean reverse, boolean cacheOnly) {
+        return new PageCursor(this, source, getMaxGeneration(hasNextChanges), from, to, reverse, cacheOnly);
     }
 
     @Nullable
-    Page findPage(SearchKey key) {
-        PageCache pages = cache;
-        return pages == null ? null : pages.findPage(key);
+    Page findPage(SearchKey key, int maxGeneration) {
+        return pages.findPage(key, maxGeneration);
     }
 
     @Nullable
-    Page findPageBefore(SearchKey key) {
-        PageCache pages = cache;
-        return pages == null ? null : pages.findPageBefore(key);
+    Page findPageBefore(SearchKey key, int maxGeneration) {
+        return pages.findPageBefore(key, maxGeneration);
     }
 
     /**
@@ -84,19 +110,20 @@ public final class CachedSnapshot {
      */
     @Nullable
     Page loadPageBefore(SearchKey from, SearchKey to, boolean cacheOnly) {
-        PageCache pages = cache;
         // For a short range, one forward load suffices.
-        Page last = findPage(from) == null && loadPageForScan(from, cacheOnly) != null ? findPageBefore(to) : null;
-        if (last != null || pages == null || pages.admitPages(from, 1) == 0) {
+        Page last = findPage(from, generation) == null && loadPageForScan(from, cacheOnly) != null
+                ? findPageBefore(to, generation)
+                : null;
+        if (last != null || pages.admitPages(from, 1, generation) == 0) {
             return last;
         }
         Page preceding = pages.findLowerPage(to);
         SearchKey gapStart = preceding != null && from.isBefore(preceding.getEnd()) ? preceding.getEnd() : from;
         SearchKey start = findStartOfLastRows(gapStart, to, cacheOnly);
         if (start.isBefore(to)) {
-            new PageLoader(pages, start).loadPages(source, 1, cacheOnly);
+            new PageLoader(pages, generation, start).loadPages(source, 1, cacheOnly);
         }
-        return pages.findPageBefore(to);
+        return pages.findPageBefore(to, generation);
     }
 
     /** Returns a key at or after {@code from} such that the rows from it to {@code to} fit in one page. */
@@ -122,11 +149,8 @@ public final class CachedSnapshot {
     /** Returns a new page that contains {@code key}, if the cache admits one. */
     @Nullable
     Page loadPageForScan(SearchKey key, boolean cacheOnly) {
-        PageCache pages = cache;
-        int pageCount = pages == null ? 0 : pages.admitPages(key, SCAN_PAGE_COUNT);
-        return pages == null || pageCount == 0
-                ? null
-                : new PageLoader(pages, key).loadPages(source, pageCount, cacheOnly);
+        int pageCount = pages.admitPages(key, SCAN_PAGE_COUNT, generation);
+        return pageCount == 0 ? null : new PageLoader(pages, generation, key).loadPages(source, pageCount, cacheOnly);
     }
 
     /**
@@ -136,36 +160,38 @@ public final class CachedSnapshot {
      */
     @Nullable
     Page loadPageIntoSpareCapacity(SearchKey key, int loadNumber) {
-        PageCache pages = cache;
         int maxPageCount = SCAN_PAGE_COUNT << Math.min(loadNumber - 1, MAX_DOUBLING_COUNT);
-        int pageCount = pages == null ? 0 : Math.clamp(pages.getSparePageCount(), 0, maxPageCount);
-        return pages != null && pageCount > SCAN_PAGE_COUNT
-                ? new PageLoader(pages, key).loadPages(source, pageCount, false)
+        int pageCount = Math.clamp(pages.getSparePageCount(generation), 0, maxPageCount);
+        return pageCount > SCAN_PAGE_COUNT
+                ? new PageLoader(pages, generation, key).loadPages(source, pageCount, false)
                 : null;
     }
 
+    private int getMaxGeneration(boolean hasNextChanges) {
+        return hasNextChanges ? generation + 1 : generation;
+    }
+
     private byte @Nullable [] readFromSource(SearchKey key, boolean cacheOnly) {
-        PageCache pages = cache;
-        if (pages == null) {
+        RecentRows rows = recentRows;
+        if (rows == null) {
             return source.get(key.bytes(), cacheOnly);
         }
-        RecentRows recentRows = pages.getRecentRows();
-        byte[] recentValue = recentRows.findValue(key.bytes());
+        byte[] recentValue = rows.findValue(key.bytes());
         if (recentValue != null) {
             return recentValue;
         }
-        recordPointMiss(pages, key);
+        recordPointMiss(key);
         byte[] value = source.get(key.bytes(), cacheOnly);
         if (value != null) {
-            recentRows.addRow(key.bytes(), value);
+            rows.addRow(key.bytes(), value);
         }
         return value;
     }
 
     /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */
-    private void recordPointMiss(PageCache pages, SearchKey key) {
-        if (AdmissionPolicy.isSampled() && pages.admitPages(key, 1) > 0) {
-            var loader = new PageLoader(pages, key);
+    private void recordPointMiss(SearchKey key) {
+        if (AdmissionPolicy.isSampled() && pages.admitPages(key, 1, generation) > 0) {
+            var loader = new PageLoader(pages, generation, key);
             pages.startLoad(() -> runIfOpen(() -> loader.loadPages(source, 1, false)));
         }
     }

@@ -1,17 +1,18 @@
 package io.blipdb.storage.cache;
 
 import io.blipdb.storage.Mutation;
-import io.blipdb.storage.index.SearchKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The difference between two snapshots. */
-@FunctionalInterface
+/** The difference between two generations of a store. The ranges of successive calls must ascend. */
 public interface ChangeSource {
+    /** Returns the first key at or after {@code from} that may have changed, or null. */
+    byte @Nullable [] findChangedKey(byte[] from);
+
     /**
-     * Returns one point mutation for each changed key from {@code from} (inclusive) to {@code to} (exclusive) in key
-     * order, or null if {@code maxCount} such mutations cannot express the change.
+     * Returns one point mutation for each changed key from the last result of {@link #findChangedKey} to {@code to}
+     * (exclusive) in key order, or null if {@code maxCount} such mutations cannot express the change.
      */
     @Nullable
-    List<Mutation> listMutations(SearchKey from, SearchKey to, int maxCount);
+    List<Mutation> takeMutations(byte[] to, int maxCount);
 }

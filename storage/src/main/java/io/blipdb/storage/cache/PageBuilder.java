@@ -6,7 +6,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.index.SearchKey;
-import java.util.Arrays;
 
 /** Collects the rows of a {@link Page} in key order, up to a row count and a size. */
 final class PageBuilder {
@@ -21,11 +20,11 @@ final class PageBuilder {
 
     PageBuilder(int maxRowCount, int maxSizeBytes) {
         checkArgument(maxSizeBytes <= RowSlot.MAX_OFFSET, "maxSizeBytes (%s) exceeds a 15-bit offset", maxSizeBytes);
-        this.slots = new long[maxRowCount];
+        this.slots = new long[maxRowCount + 1];
         this.data = new byte[maxSizeBytes];
     }
 
-    /** Returns the bytes that {@code row} takes in a page. A value that exceeds a page is truncated to its prefix. */
+    /** Returns the bytes that {@code row} takes in a page at most. A value that exceeds a page is truncated to its prefix. */
     static int computeRowBytes(Mutation.Put row) {
         boolean truncates = row.length() > PageCache.PAGE_BYTES && row.length() <= MAX_TRUNCATED_VALUE_BYTES;
         return row.key().length + (truncates ? ValuePrefixes.PREFIX_BYTES : row.length());
@@ -34,9 +33,10 @@ final class PageBuilder {
     void addRow(Mutation.Put row, int commonLength) {
         byte[] key = row.key();
         int valueBytes = computeRowBytes(row) - key.length;
-        if (reserveCapacity(1, key.length + valueBytes)) {
-            int valueOffset = sizeBytes + key.length;
-            System.arraycopy(key, 0, data, sizeBytes, key.length);
+        int suffixLength = key.length - commonLength;
+        if (reserveCapacity(1, suffixLength + valueBytes)) {
+            int valueOffset = sizeBytes + suffixLength;
+            System.arraycopy(key, commonLength, data, sizeBytes, suffixLength);
             System.arraycopy(row.buffer(), row.offset(), data, valueOffset, valueBytes);
             slots[rowCount++] = RowSlot.createSlot(SearchKey.readFragment(key, commonLength), sizeBytes, valueOffset)
                     | (valueBytes < row.length() ? RowSlot.TRUNCATED_FLAG : 0);
@@ -44,14 +44,14 @@ final class PageBuilder {
         }
     }
 
-    /** Copies consecutive rows from the arrays of a page with the same range. */
-    void addRows(long[] sourceSlots, byte[] sourceData, int fromIndex, int toIndex) {
-        int sourceOffset = RowSlot.getKeyOffset(sourceSlots[fromIndex]);
-        int addedBytes = RowSlot.getKeyOffset(sourceSlots[toIndex]) - sourceOffset;
+    /** Copies consecutive rows from the {@code block} of a page with the same range. */
+    void addRows(byte[] block, int dataOffset, int fromIndex, int toIndex) {
+        int sourceOffset = RowSlot.getKeyOffset(PageFormat.readSlot(block, fromIndex));
+        int addedBytes = RowSlot.getKeyOffset(PageFormat.readSlot(block, toIndex)) - sourceOffset;
         if (reserveCapacity(toIndex - fromIndex, addedBytes)) {
-            System.arraycopy(sourceData, sourceOffset, data, sizeBytes, addedBytes);
+            System.arraycopy(block, dataOffset + sourceOffset, data, sizeBytes, addedBytes);
             for (int index = fromIndex; index < toIndex; index++) {
-                slots[rowCount++] = RowSlot.addToOffsets(sourceSlots[index], sizeBytes - sourceOffset);
+                slots[rowCount++] = RowSlot.addToOffsets(PageFormat.readSlot(block, index), sizeBytes - sourceOffset);
             }
             sizeBytes += addedBytes;
         }
@@ -61,11 +61,12 @@ final class PageBuilder {
         return overflowed;
     }
 
-    Page buildPage(SearchKey start, SearchKey end) {
+    Page buildPage(SearchKey start, SearchKey end, int generation) {
         checkState(!overflowed, "The rows exceed %s slots or %s bytes", slots.length, data.length);
-        long[] pageSlots = Arrays.copyOf(slots, rowCount + 1);
-        pageSlots[rowCount] = RowSlot.createSlot(0, sizeBytes, sizeBytes);
-        return new Page(start, end, pageSlots, Arrays.copyOf(data, sizeBytes));
+        slots[rowCount] = RowSlot.createSlot(0, sizeBytes, sizeBytes);
+        byte[] block = PageFormat.encodePage(start, end, slots, rowCount, data);
+        PageFormat.writeField(block, PageFormat.GENERATION_FIELD, generation);
+        return new Page(block);
     }
 
     void clearRows() {
@@ -75,7 +76,7 @@ final class PageBuilder {
     }
 
     private boolean reserveCapacity(int addedCount, int addedBytes) {
-        overflowed |= rowCount + addedCount > slots.length || addedBytes > data.length - sizeBytes;
+        overflowed |= rowCount + addedCount >= slots.length || addedBytes > data.length - sizeBytes;
         return !overflowed;
     }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.collect.Iterables;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.index.SearchKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +14,9 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached pages of one snapshot. Concurrent loads may make pages overlap, which is harmless because each is correct.
- * Recency is counted in epochs; an epoch ends with each eviction and each successor. Thread-safe.
+ * The cached pages of a store. Each drain starts a generation, and replaces the pages that it changes, so a page is
+ * correct from its own generation to the latest one. Recency is counted in epochs; an epoch ends with each eviction and
+ * each generation. Thread-safe. See {@code journal/range-cache.md}.
  */
 final class PageCache {
     /** The limits of a page when it is loaded. Changes may double it before it is dropped. */
@@ -27,44 +29,46 @@ final class PageCache {
 
     private final long capacityBytes;
     private final Executor executor;
-    private final AdmissionPolicy admissionPolicy;
-    private final RecentRows recentRows = new RecentRows();
+    private final AdmissionPolicy admissionPolicy = new AdmissionPolicy();
+
+    /** Held by an eviction or an update, which change the index outside this object's monitor while no page is added. */
+    private final Object maintenanceLock = new Object();
+
     private volatile PageIndex pages = new PageIndex();
     private volatile int epoch;
 
-    /** False during an eviction, and once the cache is closed. */
+    /** Only a snapshot of this generation adds pages. It starts with the update, before any snapshot has it. */
+    private volatile int generation;
+
+    /** False from the decision to evict until the eviction's end, and once the cache is closed. */
     private volatile boolean acceptingPages = true;
 
     /** Its failure is ignored, because a read of the same keys reports it. */
     private CompletableFuture<?> pendingLoad = CompletableFuture.allOf();
 
-    private long sizeBytes;
     private boolean closed;
 
-    PageCache(long capacityBytes, Executor executor, AdmissionPolicy admissionPolicy, int epoch) {
+    PageCache(long capacityBytes, Executor executor) {
         this.capacityBytes = capacityBytes;
         this.executor = executor;
-        this.admissionPolicy = admissionPolicy;
-        this.epoch = epoch;
     }
 
-    /** They are released with the cache, so the snapshots of long transactions do not each retain their own. */
-    RecentRows getRecentRows() {
-        return recentRows;
-    }
-
-    /** Returns a page whose range contains {@code key}. */
+    /** Returns a page of at most {@code maxGeneration} whose range contains {@code key}. */
     @Nullable
-    Page findPage(SearchKey key) {
+    Page findPage(SearchKey key, int maxGeneration) {
         Page page = pages.findFloor(key);
-        return page == null || !page.endsAfter(key) ? null : recordUse(page, key);
+        return page == null || !page.endsAfter(key) || page.getGeneration() > maxGeneration
+                ? null
+                : recordUse(page, key);
     }
 
-    /** Returns a page whose range contains the keys immediately before {@code key}. */
+    /** Returns a page of at most {@code maxGeneration} whose range contains the keys immediately before {@code key}. */
     @Nullable
-    Page findPageBefore(SearchKey key) {
+    Page findPageBefore(SearchKey key, int maxGeneration) {
         Page page = pages.findLower(key);
-        return page == null || page.getEnd().isBefore(key) ? null : recordUse(page, page.getStart());
+        return page == null || page.getEnd().isBefore(key) || page.getGeneration() > maxGeneration
+                ? null
+                : recordUse(page, page.getStart());
     }
 
     private Page recordUse(Page page, SearchKey key) {
@@ -82,26 +86,26 @@ final class PageCache {
         return pages.findHigherStart(key);
     }
 
-    /** Returns the last page that starts at or before {@code key}. */
+    /** Returns the last page that starts at or before {@code key}. Only its range may be used. */
     @Nullable
     Page findPrecedingPage(SearchKey key) {
         return pages.findFloor(key);
     }
 
-    /** Returns the last page that starts before {@code key}. */
+    /** Returns the last page that starts before {@code key}. Only its range may be used. */
     @Nullable
     Page findLowerPage(SearchKey key) {
         return pages.findLower(key);
     }
 
     /** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */
-    int admitPages(SearchKey key, int maxPageCount) {
-        return acceptingPages ? admissionPolicy.admitPages(key, maxPageCount) : 0;
+    int admitPages(SearchKey key, int maxPageCount, int snapshotGeneration) {
+        return acceptsPages(snapshotGeneration) ? admissionPolicy.admitPages(key, maxPageCount) : 0;
     }
 
     /** Returns how many more pages fit in the part of the capacity that an eviction retains. */
-    synchronized long getSparePageCount() {
-        return acceptingPages ? (getRetainedCapacityBytes() - sizeBytes) / PAGE_BYTES : 0;
+    synchronized long getSparePageCount(int snapshotGeneration) {
+        return acceptsPages(snapshotGeneration) ? (getRetainedCapacityBytes() - pages.getSizeBytes()) / PAGE_BYTES : 0;
     }
 
     /** Runs {@code load} on the executor, unless another load is pending. */
@@ -111,93 +115,112 @@ final class PageCache {
         }
     }
 
-    void addLoadedPage(Page page) {
-        page.setLastUsedEpoch(epoch - 1);
-        addPage(page);
+    /** Ignores a page that a drain or a concurrent load has overtaken. */
+    synchronized void addLoadedPage(Page page) {
+        if (acceptsPages(page.getGeneration()) && !pages.overlapsPage(page)) {
+            page.setLastUsedEpoch(epoch - 1);
+            pages.putPage(page);
+            startEvictionIfFull();
+        }
     }
 
-    /** Returns the cache of the snapshot that results from {@code changes}. Unchanged pages are shared. */
-    PageCache createSuccessor(ChangeSource changes) {
-        var successor = new PageCache(capacityBytes, executor, admissionPolicy, epoch + 1);
-        var builder = new PageBuilder(2 * PAGE_ROW_COUNT, 2 * PAGE_BYTES);
-        for (Page page : listPages()) {
-            Page updated = updatePage(page, changes, builder);
-            if (updated != null) {
-                successor.putPage(updated);
+    /** Starts the generation that results from {@code changes}. No snapshot may have it before this returns. */
+    void applyChanges(ChangeSource changes) {
+        synchronized (maintenanceLock) {
+            synchronized (this) {
+                generation++;
+                epoch++;
+            }
+            // Until the end, the readers of the previous generation still need the pages that cannot be updated.
+            for (SearchKey start : updatePages(changes)) {
+                pages.putPage(Page.createPlaceholder(start));
+            }
+            synchronized (this) {
+                startEvictionIfFull();
             }
         }
-        successor.startEvictionIfFull();
-        return successor;
     }
 
-    /** Stops the use of the executor. */
+    /** Releases the pages, and stops the use of the executor. No update may be running. */
     synchronized void close() {
         closed = true;
         acceptingPages = false;
+        pages = new PageIndex();
     }
 
-    private @Nullable Page updatePage(Page page, ChangeSource changes, PageBuilder builder) {
-        boolean idle = epoch - page.getLastUsedEpoch() > MAX_IDLE_EPOCH_COUNT;
-        List<Mutation> mutations = changes.listMutations(page.getStart(), page.getEnd(), idle ? 0 : 2 * PAGE_ROW_COUNT);
+    private boolean acceptsPages(int snapshotGeneration) {
+        return acceptingPages && snapshotGeneration == generation;
+    }
+
+    /** Visits only the pages that change, and returns the starts of those that must be removed. */
+    private List<SearchKey> updatePages(ChangeSource changes) {
+        List<SearchKey> removedStarts = new ArrayList<>();
+        var builder = new PageBuilder(2 * PAGE_ROW_COUNT, 2 * PAGE_BYTES);
+        SearchKey next = SearchKey.EMPTY;
+        for (byte[] changedKey;
+                next.isBefore(PageIndex.FIRST_RESERVED_KEY)
+                        && (changedKey = changes.findChangedKey(next.bytes())) != null; ) {
+            SearchKey key = SearchKey.of(changedKey);
+            Page page = pages.findFloor(key);
+            if (page == null || !page.endsAfter(key)) {
+                next = pages.findHigherStart(key);
+                continue;
+            }
+            next = page.getEnd();
+            Page updated = updatePage(page, next, changes, builder);
+            if (updated == null) {
+                removedStarts.add(page.getStart());
+            } else {
+                pages.putPage(updated);
+            }
+        }
+        return removedStarts;
+    }
+
+    private @Nullable Page updatePage(Page page, SearchKey end, ChangeSource changes, PageBuilder builder) {
+        boolean isIdle = epoch - page.getLastUsedEpoch() > MAX_IDLE_EPOCH_COUNT;
+        List<Mutation> mutations = isIdle ? null : changes.takeMutations(end.bytes(), 2 * PAGE_ROW_COUNT);
         if (mutations == null) {
             return null;
-        } else if (mutations.isEmpty()) {
-            return page;
         }
         builder.clearRows();
         page.mergeInto(builder, mutations);
         if (builder.hasOverflowed()) {
             return null;
         }
-        Page updated = builder.buildPage(page.getStart(), page.getEnd());
+        Page updated = builder.buildPage(page.getStart(), end, generation);
         updated.inheritUsage(page);
         return updated;
     }
 
-    private synchronized void addPage(Page page) {
-        if (acceptingPages) {
-            putPage(page);
-            startEvictionIfFull();
-        }
-    }
-
-    private void putPage(Page page) {
-        pages.putPage(page);
-        sizeBytes += page.getSizeBytes();
-    }
-
     private void startEvictionIfFull() {
-        if (sizeBytes > capacityBytes) {
+        if (acceptingPages && pages.getSizeBytes() > capacityBytes) {
             acceptingPages = false;
             executor.execute(this::evictPages);
         }
     }
 
-    /** Rebuilds the index from the most recently used pages that fill three quarters of the capacity. */
+    /** Rebuilds the index from the most recently used pages that fill seven eighths of the capacity. */
     private void evictPages() {
-        TreeMap<Integer, List<Page>> pagesByEpoch =
-                listPages().stream().collect(groupingBy(Page::getLastUsedEpoch, TreeMap::new, toList()));
-        PageIndex retained = new PageIndex();
-        long retainedBytes = 0;
-        for (Page page : Iterables.concat(pagesByEpoch.descendingMap().values())) {
-            if (retainedBytes + page.getSizeBytes() <= getRetainedCapacityBytes()) {
-                retained.putPage(page);
-                retainedBytes += page.getSizeBytes();
+        synchronized (maintenanceLock) {
+            TreeMap<Integer, List<Page>> pagesByEpoch = pages.listPages().stream()
+                    .filter(page -> !page.isPlaceholder())
+                    .collect(groupingBy(Page::getLastUsedEpoch, TreeMap::new, toList()));
+            var retained = new PageIndex();
+            for (Page page : Iterables.concat(pagesByEpoch.descendingMap().values())) {
+                if (retained.getSizeBytes() + page.getSizeBytes() <= getRetainedCapacityBytes()) {
+                    retained.putPage(page);
+                }
             }
-        }
-        synchronized (this) {
-            pages = retained;
-            sizeBytes = retainedBytes;
-            epoch++;
-            acceptingPages = !closed;
+            synchronized (this) {
+                pages = closed ? pages : retained;
+                epoch++;
+                acceptingPages = !closed;
+            }
         }
     }
 
     private long getRetainedCapacityBytes() {
-        return capacityBytes / 4 * 3;
-    }
-
-    private synchronized List<Page> listPages() {
-        return pages.listPages();
+        return capacityBytes / 8 * 7;
     }
 }

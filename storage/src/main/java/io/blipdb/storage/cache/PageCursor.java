@@ -17,6 +17,7 @@ final class PageCursor implements StoreCursor {
 
     private final CachedSnapshot snapshot;
     private final StoreSnapshot source;
+    private final int maxGeneration;
     private final boolean reverse;
     private final boolean cacheOnly;
 
@@ -37,12 +38,14 @@ final class PageCursor implements StoreCursor {
     PageCursor(
             CachedSnapshot snapshot,
             StoreSnapshot source,
+            int maxGeneration,
             SearchKey from,
             SearchKey to,
             boolean reverse,
             boolean cacheOnly) {
         this.snapshot = snapshot;
         this.source = source;
+        this.maxGeneration = maxGeneration;
         this.from = from;
         this.to = to;
         this.reverse = reverse;
@@ -114,7 +117,7 @@ final class PageCursor implements StoreCursor {
 
     private boolean moveBeyondPage() {
         while (from.isBefore(to)) {
-            Page next = snapshot.findPage(from);
+            Page next = snapshot.findPage(from, maxGeneration);
             if (next == null && loadCount++ < MAX_LOAD_COUNT) {
                 next = snapshot.loadPageForScan(from, cacheOnly);
             } else if (next == null && !cacheOnly) {
@@ -138,7 +141,7 @@ final class PageCursor implements StoreCursor {
 
     private boolean moveBeforePage() {
         while (from.isBefore(to)) {
-            Page previous = snapshot.findPageBefore(to);
+            Page previous = snapshot.findPageBefore(to, maxGeneration);
             if (previous == null && loadCount++ < MAX_LOAD_COUNT) {
                 previous = snapshot.loadPageBefore(from, to, cacheOnly);
             }
@@ -148,9 +151,10 @@ final class PageCursor implements StoreCursor {
             }
             enterPage(previous);
             rowIndex = (previous.endsAfter(to) ? previous.findCeilingIndex(to.bytes()) : previous.getRowCount()) - 1;
-            boolean lastPage = !from.isBefore(previous.getStart());
+            SearchKey pageStart = previous.getStart();
+            boolean lastPage = !from.isBefore(pageStart);
             endIndex = (lastPage ? previous.findCeilingIndex(from.bytes()) : 0) - 1;
-            to = lastPage ? from : previous.getStart();
+            to = lastPage ? from : pageStart;
             if (rowIndex > endIndex) {
                 return true;
             }

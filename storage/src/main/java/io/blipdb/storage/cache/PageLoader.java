@@ -16,6 +16,7 @@ final class PageLoader {
     private static final int MAX_GAP_PAGE_COUNT = 6;
 
     private final PageCache cache;
+    private final int generation;
     private final SearchKey key;
     private final List<Mutation.Put> rows = new ArrayList<>();
     private SearchKey pageStart;
@@ -23,8 +24,9 @@ final class PageLoader {
     private int loadedCount;
     private @Nullable Page keyPage;
 
-    PageLoader(PageCache cache, SearchKey key) {
+    PageLoader(PageCache cache, int generation, SearchKey key) {
         this.cache = cache;
+        this.generation = generation;
         // The caller may reuse its array.
         this.key = SearchKey.of(key.bytes().clone());
         this.pageStart = this.key;
@@ -57,7 +59,7 @@ final class PageLoader {
      */
     private int includePrecedingGap() {
         Page preceding = cache.findPrecedingPage(key);
-        if (preceding == null || preceding.endsAfter(key)) {
+        if (preceding == null || preceding.isPlaceholder() || preceding.endsAfter(key)) {
             return 0;
         }
         double pageCount = preceding.estimatePageCountUpTo(key);
@@ -86,7 +88,7 @@ final class PageLoader {
 
     private void finishPage(SearchKey end) {
         if (pageStart.isBefore(end)) {
-            Page page = Page.of(pageStart, end, rows, pageBytes);
+            Page page = Page.of(pageStart, end, rows, pageBytes, generation);
             cache.addLoadedPage(page);
             if (keyPage == null && page.endsAfter(key)) {
                 keyPage = page;

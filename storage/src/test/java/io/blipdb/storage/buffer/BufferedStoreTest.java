@@ -67,6 +67,28 @@ class BufferedStoreTest {
     }
 
     @Test
+    void oldSnapshotUsesOnlyThePagesThatHaveNotChanged() {
+        writeRows(0, 200, 10);
+        flushAndWait(1);
+        assertThat(listValueLengths(0, 200)).hasSize(200);
+        writeRows(0, 1, 20);
+        try (StoreSnapshot old = store.createSnapshot()) {
+            writeRows(1, 2, 30);
+            flushAndWait(2);
+            writeRows(199, 200, 40);
+            flushAndWait(3);
+            backingStore.readCount.set(0);
+
+            assertThat(old.get(toByteArray(100), false)).hasSize(10);
+            assertThat(listValueLengths(0, 3)).containsExactly(20, 30, 10);
+            assertThat(backingStore.readCount).hasValue(0);
+            assertThat(old.get(toByteArray(0), false)).hasSize(20);
+            assertThat(old.get(toByteArray(1), false)).hasSize(10);
+            assertThat(old.get(toByteArray(199), false)).hasSize(10);
+        }
+    }
+
+    @Test
     void cacheHoldsNoMoreThanItsShareOfTheHeap() {
         writeRows(0, 1000, 5000);
         flushAndWait(1);
@@ -78,7 +100,7 @@ class BufferedStoreTest {
             }
         }
 
-        assertThat(backingStore.readCount).hasValueGreaterThan(1000 - (1 << 18) / 5000);
+        assertThat(backingStore.readCount).hasValueGreaterThan(1000 - (1 << 19) / 5000);
     }
 
     @Test

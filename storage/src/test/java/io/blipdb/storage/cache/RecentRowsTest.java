@@ -46,21 +46,20 @@ class RecentRowsTest {
     }
 
     @Test
-    void onlyASnapshotWithACacheKeepsRows() {
+    void onlyTheLatestSnapshotKeepsRows() {
         try (var store = new MemoryStore()) {
             store.write(List.of(new Mutation.Put(toByteArray(1), toByteArray(2))));
             SearchKey key = SearchKey.of(toByteArray(1));
             var source = new CountingSnapshot(store.createSnapshot(), new AtomicInteger());
-            var snapshot = new CachedSnapshot(source);
+            var snapshot = new CachedSnapshot(source, 1 << 20, _ -> {});
 
-            snapshot.enableCache(1 << 20, _ -> {});
-            assertThat(snapshot.findValue(key, false)).isEqualTo(toByteArray(2));
-            assertThat(snapshot.findValue(key, false)).isEqualTo(toByteArray(2));
+            assertThat(snapshot.findValue(key, false, false)).isEqualTo(toByteArray(2));
+            assertThat(snapshot.findValue(key, false, false)).isEqualTo(toByteArray(2));
 
             assertThat(source.readCount()).hasValue(1);
 
-            snapshot.disableCache();
-            assertThat(snapshot.findValue(key, false)).isEqualTo(toByteArray(2));
+            snapshot.releaseRecentRows();
+            assertThat(snapshot.findValue(key, false, false)).isEqualTo(toByteArray(2));
             assertThat(source.readCount()).hasValue(2);
             snapshot.release();
         }
