@@ -1,6 +1,7 @@
 package io.blipdb.replication;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public interface LockOwnership {
 
     /** Returns whether the transaction holds an explicit lock in {@code keyspaceId}. */
     boolean holdsLockInKeyspace(int keyspaceId);
+
+    /** Releases the weak locks in {@code keyspaceIds} without a wait. Returns false if the transaction has other locks there. */
+    boolean tryReleaseWeakLocks(Set<Integer> keyspaceIds);
 
     /** Moves the explicit locks of all transactions to other keyspaces, in which no lock may conflict with them. */
     CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId);

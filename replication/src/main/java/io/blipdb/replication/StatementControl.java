@@ -97,14 +97,9 @@ public interface StatementControl {
     boolean isFenced();
 
     /**
-     * Releases the locks in {@code keyspaceIds} in the background, unless an earlier statement has locked or written there.
-     * They are then those of a discarded execution, which was granted them behind a table lock.
+     * Precedes the wait of a statement for a table lock, which the lock table does not know. In the background, it releases what
+     * the statement's discarded executions were granted: on their catalog records, and in {@code keyspaceIds} unless an earlier
+     * statement has locked or written there.
      */
     void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds);
-
-    /**
-     * A statement that changes of its {@link Transaction#requireUnchanged catalog records} keep restarting locks those records. This
-     * releases such locks in the background, before the statement waits for something that the lock table does not know.
-     */
-    void releaseDefinitionLocks();
 }

@@ -137,7 +137,7 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Writes an entry of a non-unique index, or deletes it if {@code value} is null. It is cheaper than {@link #put}:
-     * it takes no lock, because the write of its row does.
+     * its lock is weak, because the write of its row excludes other writers.
      */
     void writeIndexEntry(byte[] key, byte @Nullable [] value);
 
@@ -183,8 +183,8 @@ public interface Transaction extends AutoCloseable {
     void rollbackTo(Savepoint savepoint);
 
     /**
-     * Follows a {@link #rollbackTo} between statements. Unless plain reads are certified, it releases the locks of
-     * its inserts, without a wait. What they have told the client then counts as plain reads.
+     * Follows a {@link #rollbackTo} between statements. It releases the locks of its inserts, without a
+     * wait. What they have told the client then counts as plain reads.
      */
     void releaseUndoneWrites();
 

@@ -83,6 +83,12 @@ final class ImplicitLocks {
         }
     }
 
+    synchronized List<Lock> listLocks(LockOwner owner) {
+        return owner.implicitLocks.stream()
+                .map(entry -> Lock.ofKey(entry.key.bytes(), entry.mode))
+                .toList();
+    }
+
     synchronized void releaseKeys(LockOwner owner, List<Lock> keys) {
         for (RowKey key : hashKeys(keys)) {
             Entry entry = entries.get(key);

@@ -102,6 +102,10 @@ public final class Lock {
         return new Lock(Resource.KEY, key, null, RowLockMode.EXCLUSIVE, LockFlag.INSERTED, null);
     }
 
+    public static Lock ofAbsentKey(byte[] key) {
+        return new Lock(Resource.KEY, key, null, RowLockMode.SHARED, LockFlag.ABSENT, null);
+    }
+
     static int hashKey(byte[] key) {
         return Keys.hashKey(key) * HASH_MULTIPLIER;
     }
@@ -196,6 +200,7 @@ public final class Lock {
     private boolean canWaitFor(Lock other) {
         return switch (flag) {
             case INTENTION -> other.isTableLock();
+            case ABSENT -> other.flag == LockFlag.INSERTED || other.isTableLock();
             case WAIT_ONLY -> escrow == null || escrow.equals(other.escrow);
             case NONE, INSERTED, PREEMPTIBLE -> true;
         };
@@ -207,7 +212,7 @@ public final class Lock {
                 && containsKey(other.key)
                 && (other.end == null || (end != null && Arrays.compareUnsigned(other.end, end) <= 0))
                 && (isTableLock() || !other.isTableLock())
-                && (flag == other.flag || (flag != LockFlag.PREEMPTIBLE && other.flag != LockFlag.INSERTED))
+                && flag.covers(other.flag)
                 && (other.escrow == null || other.escrow.equals(escrow));
     }
 

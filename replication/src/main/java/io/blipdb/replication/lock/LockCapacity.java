@@ -53,7 +53,10 @@ public final class LockCapacity {
         return hasRoom(holder, locks)
                 ? locks
                 : LockSets.coverKeyspaces(omitLocks(
-                        locks, lock -> lock.flag() == LockFlag.WAIT_ONLY || lock.mode() == RowLockMode.REFERENCE));
+                        locks,
+                        lock -> lock.flag() == LockFlag.WAIT_ONLY
+                                || lock.flag() == LockFlag.ABSENT
+                                || lock.mode() == RowLockMode.REFERENCE));
     }
 
     void changeUsage(int countChange, long bytesChange) {

@@ -13,7 +13,14 @@ public enum LockFlag {
     /** It ends when it is granted. */
     WAIT_ONLY,
     /** Like WAIT_ONLY, on a table. It waits for the table locks that would exclude a row lock of its mode. */
-    INTENTION;
+    INTENTION,
+    /** A shared lock that keeps its key absent, like InnoDB's gap lock. Only an insert or a table lock waits for it. */
+    ABSENT;
+
+    /** Returns whether a lock with this flag can stand for one with {@code other}. */
+    boolean covers(LockFlag other) {
+        return this == other || (this != PREEMPTIBLE && this != ABSENT && other != INSERTED && other != ABSENT);
+    }
 
     boolean endsAtGrant() {
         return this == WAIT_ONLY || this == INTENTION;

@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultimap;
@@ -114,35 +115,9 @@ public final class LockManager {
         return locks.stream().filter(lock -> isBlocked(owner, lock)).toList();
     }
 
-    /**
-     * Returns whether the writes of {@code owner} may request {@code locks}. An import in small statements would otherwise
-     * fill the table, and then lock whole indexes. The first locking statement of a transaction always may.
-     */
-    public boolean hasRoomForWrites(LockOwner owner, List<Lock> locks) {
-        return !owner.holdsAcknowledgedLocks || hasRoomForOptionalLocks(owner, locks);
-    }
-
-    /** Like {@link #hasRoomForWrites}, without the exception for a first statement. */
+    /** Returns whether {@code locks} would leave half of the table to other transactions. */
     public boolean hasRoomForOptionalLocks(LockOwner owner, List<Lock> locks) {
         return table.hasRoomForOptionalLocks(owner.id, locks);
-    }
-
-    /**
-     * If {@code locks} exceed a request, returns those whose locks {@code owner} does not hold, and at least one. The
-     * others count as granted for {@code purpose}.
-     */
-    public List<Lock> omitHeld(LockOwner owner, List<Lock> locks, LockPurpose purpose) {
-        if (!owner.hasSentCommand || LockSets.fitsRequest(locks)) {
-            return locks;
-        }
-        synchronized (this) {
-            List<Lock> missing =
-                    locks.stream().filter(lock -> !isHeld(owner, lock)).toList();
-            if (missing.size() < locks.size()) {
-                requests.recordGrant(owner, purpose);
-            }
-            return missing.isEmpty() ? locks.subList(0, 1) : missing;
-        }
     }
 
     /**
@@ -154,21 +129,20 @@ public final class LockManager {
         return acquireLocks(owner, locks, keys, List.of(), purpose, timeoutNanos);
     }
 
-    /** See {@link LockCommand.Acquire} for {@code provisionalLocks}. They stay if they do not fit in the request. */
+    /** See {@link LockCommand.Acquire} for {@code releasedLocks}. They stay if they do not fit in the request. */
     public @Nullable CompletableFuture<@Nullable Void> acquireLocks(
             LockOwner owner,
             List<Lock> locks,
             List<Lock> keys,
-            List<Lock> provisionalLocks,
+            List<Lock> releasedLocks,
             LockPurpose purpose,
             long timeoutNanos) {
-        if (owner.isCopy
-                && (purpose != LockPurpose.EXCLUSION || locks.stream().allMatch(lock -> isHeld(owner, lock)))) {
+        if (owner.isCopy && (purpose != LockPurpose.EXCLUSION || areHeld(owner, locks))) {
             return null;
         }
-        if (owner.hasSentCommand) {
+        if (owner.hasSentCommand && (locks.isEmpty() || isHeld(owner, locks.getFirst()))) {
             synchronized (this) {
-                if (locks.stream().allMatch(lock -> isHeld(owner, lock))) {
+                if (areHeld(owner, locks)) {
                     requests.recordGrant(owner, purpose);
                     return null;
                 }
@@ -182,10 +156,10 @@ public final class LockManager {
             return failure;
         }
         boolean isInstant = purpose == LockPurpose.INSTANT;
-        List<Lock> fittingLocks = provisionalLocks.isEmpty()
-                        || LockSets.fitsRequest(Stream.concat(locks.stream(), provisionalLocks.stream())
+        List<Lock> fittingLocks = releasedLocks.isEmpty()
+                        || LockSets.fitsRequest(Stream.concat(locks.stream(), releasedLocks.stream())
                                 .toList())
-                ? provisionalLocks
+                ? releasedLocks
                 : List.of();
         return sendRequest(
                 owner,
@@ -196,24 +170,46 @@ public final class LockManager {
     }
 
     /**
-     * Returns whether a statement may be answered before the grant of {@code weakLocks}. It must hold its {@code claims},
-     * which then count as granted for EXCLUSION. The weak insert lock of a generated key serves as one.
+     * Returns those of {@code locks} that {@code owner} lacks, if its statement may be answered before their grant, and otherwise
+     * null. It must hold its {@code claims}, which then count as granted for EXCLUSION. The weak insert lock of a generated key
+     * serves as one.
      *
      * @param isReplay whether the client has its answer already, so that only the commit waits for another holder
      */
-    public boolean tryOmitWait(LockOwner owner, List<Lock> claims, List<Lock> weakLocks, boolean isReplay) {
-        if (refusal != null || (!isReplay && weakLocks.stream().anyMatch(lock -> isBlocked(owner, lock)))) {
+    public @Nullable List<Lock> findWeakLocks(LockOwner owner, List<Lock> claims, List<Lock> locks, boolean isReplay) {
+        if (refusal != null || !holdsClaims(owner, claims)) {
+            return null;
+        }
+        List<Lock> missingLocks = new ArrayList<>(locks.size());
+        for (int index = 0; index < locks.size(); index++) {
+            Lock lock = locks.get(index);
+            if (!isHeld(owner, lock)) {
+                if (!isReplay && table.hasConflict(owner.id, lock)) {
+                    return null;
+                }
+                missingLocks.add(lock);
+            }
+        }
+        return owner.weakLocks.hasRoom(missingLocks) && (isReplay || !owner.weakLocks.isBlocked())
+                ? missingLocks
+                : null;
+    }
+
+    private boolean holdsClaims(LockOwner owner, List<Lock> claims) {
+        if (claims.isEmpty()) {
+            return true;
+        }
+        if (!owner.hasUngrantedWeakLocks() && !isHeld(owner, claims.getFirst())) {
             return false;
         }
+        // The monitor keeps an update lock from expiring meanwhile.
         synchronized (this) {
-            if (!owner.weakLocks.hasRoom(weakLocks) || (owner.weakLocks.isBlocked() && !isReplay)) {
-                return false;
-            }
             boolean holdsClaim = false;
             for (Lock claim : claims) {
                 if (isHeld(owner, claim)) {
                     holdsClaim = true;
-                } else if (claim.end() != null || !owner.weakLocks.containsLock(Lock.ofInsert(claim.key()))) {
+                } else if (!owner.weakLocks.hasLock(
+                        weakLock -> weakLock.flag() == LockFlag.INSERTED && weakLock.covers(claim))) {
                     return false;
                 }
             }
@@ -224,13 +220,11 @@ public final class LockManager {
         }
     }
 
-    /** Requests those of {@code locks} that {@code owner} lacks, without a wait. A copy does so after its takeover. */
-    public void requestWeakLocks(LockOwner owner, List<Lock> locks) {
-        List<Lock> missingLocks =
-                locks.stream().filter(lock -> !isHeld(owner, lock)).toList();
-        if (!missingLocks.isEmpty() || owner.hasUngrantedWeakLocks()) {
+    /** Requests {@code locks} without a wait. A copy does so after its takeover. */
+    public void requestWeakLocks(LockOwner owner, List<Lock> locks, LockPurpose purpose) {
+        if (!locks.isEmpty() || owner.hasUngrantedWeakLocks()) {
             synchronized (this) {
-                owner.weakLocks.addLocks(missingLocks);
+                owner.weakLocks.addLocks(locks, purpose);
                 requests.requestWeakLocks(owner, false);
             }
             outbox.flushCommands();
@@ -243,8 +237,7 @@ public final class LockManager {
      */
     public synchronized boolean dropWeakRequest(LockOwner owner) {
         requests.withdrawWeakRequest(owner);
-        return owner.weakLocks.isBlocked()
-                || owner.weakLocks.listLocks().stream().anyMatch(lock -> isBlocked(owner, lock));
+        return owner.weakLocks.isBlocked() || owner.weakLocks.hasLock(lock -> isBlocked(owner, lock));
     }
 
     /** Queues for the ungranted weak locks of {@code owner}. */
@@ -259,9 +252,21 @@ public final class LockManager {
 
     /** Returns those of {@code locks} that {@code owner} lacks, whether or not a pending release takes effect. */
     public List<Lock> listNewLocks(LockOwner owner, List<Lock> locks) {
-        return owner.hasSentCommand
-                ? locks.stream().filter(lock -> !table.isHeld(owner.id, lock)).toList()
-                : locks;
+        if (!owner.hasSentCommand) {
+            return locks;
+        }
+        List<Lock> newLocks = new ArrayList<>(locks.size());
+        for (int index = 0; index < locks.size(); index++) {
+            if (!table.isHeld(owner.id, locks.get(index))) {
+                newLocks.add(locks.get(index));
+            }
+        }
+        return newLocks;
+    }
+
+    /** The opposite of {@link #listNewLocks}, for one lock. */
+    public boolean holdsLock(LockOwner owner, Lock lock) {
+        return owner.hasSentCommand && table.isHeld(owner.id, lock);
     }
 
     /** Makes requests for new locks fail with {@code message}, as on a full disk, until it is null again. */
@@ -278,7 +283,7 @@ public final class LockManager {
     }
 
     /** Releases as many of {@code locks} as fit in a request. */
-    public CompletableFuture<@Nullable Void> releaseProvisionalLocks(LockOwner owner, List<Lock> locks) {
+    public CompletableFuture<@Nullable Void> releaseLocks(LockOwner owner, List<Lock> locks) {
         List<Lock> fittingLocks = LockSets.takeRequest(locks);
         return sendRequest(
                 owner,
@@ -316,7 +321,7 @@ public final class LockManager {
                 .filter(lock -> mayGetGrant || table.isHeld(owner.id, lock))
                 .toList();
         while (!heldLocks.isEmpty()) {
-            var _ = releaseProvisionalLocks(owner, heldLocks);
+            var _ = releaseLocks(owner, heldLocks);
             heldLocks = heldLocks.subList(LockSets.countFittingLocks(heldLocks), heldLocks.size());
         }
     }
@@ -345,6 +350,23 @@ public final class LockManager {
         locks.addAll(table.listLocks(owner.id));
         locks.removeIf(lock -> !keyspaceIds.contains(lock.keyspaceId()));
         releaseUnusedLocks(owner, locks);
+    }
+
+    /** See {@link io.blipdb.replication.LockOwnership#tryReleaseWeakLocks}. */
+    public boolean tryReleaseWeakLocks(LockOwner owner, Set<Integer> keyspaceIds) {
+        List<Lock> locks;
+        synchronized (this) {
+            locks = new ArrayList<>(owner.weakLocks.listAllLocks());
+        }
+        locks.removeIf(lock -> !keyspaceIds.contains(lock.keyspaceId()));
+        // The weak lock of a generated key stands for the implicit ones that have followed it.
+        Set<Integer> weakKeyspaceIds = locks.stream().map(Lock::keyspaceId).collect(toSet());
+        implicitLocks.listLocks(owner).stream()
+                .filter(lock -> weakKeyspaceIds.contains(lock.keyspaceId()))
+                .forEach(locks::add);
+        releaseUnusedLocks(owner, locks);
+        return implicitLocks.listLocks(owner).stream().noneMatch(lock -> keyspaceIds.contains(lock.keyspaceId()))
+                && keyspaceIds.stream().noneMatch(id -> holdsLockInKeyspace(owner, id));
     }
 
     /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */
@@ -406,7 +428,7 @@ public final class LockManager {
     public boolean holdsLockInKeyspace(LockOwner owner, int keyspaceId) {
         if (owner.hasUngrantedWeakLocks()) {
             synchronized (this) {
-                if (owner.weakLocks.listLocks().stream().anyMatch(lock -> lock.keyspaceId() == keyspaceId)) {
+                if (owner.weakLocks.hasLock(lock -> lock.keyspaceId() == keyspaceId)) {
                     return true;
                 }
             }
@@ -440,13 +462,6 @@ public final class LockManager {
 
     public boolean mayHaveReservations() {
         return sharedTable.mayHaveEscrow();
-    }
-
-    /** Returns whether {@code owner} holds explicit locks, but none of {@code locks}. */
-    public boolean holdsOnlyOtherLocks(LockOwner owner, List<Lock> locks) {
-        return owner.hasSentCommand
-                && table.hasHolder(owner.id, LockHolder::hasLocks)
-                && locks.stream().noneMatch(lock -> isHeld(owner, lock));
     }
 
     /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
@@ -502,7 +517,7 @@ public final class LockManager {
     /** See {@link io.blipdb.replication.LockOwnership#adoptLocks}. */
     public @Nullable CompletableFuture<@Nullable Void> adoptLocks(LockOwner owner) {
         if (!table.hasEarlierAttempt(owner.identity)) {
-            requestWeakLocks(owner, List.of());
+            requestWeakLocks(owner, List.of(), LockPurpose.PROGRESS);
             return null;
         }
         return sendTakeover(owner, LockPurpose.PROGRESS)
@@ -533,7 +548,7 @@ public final class LockManager {
         return table.readTable(current -> current.getRules().listWaits(maxCount, memberNames));
     }
 
-    /** Precedes the end of a transaction without a writeset. Returns whether it has to {@link #releaseLocks}. */
+    /** Precedes the end of a transaction without a writeset. Returns whether it has to {@link #releaseAllLocks}. */
     public boolean prepareRelease(LockOwner owner) {
         boolean mayGetGrant = removeWeakLocks(owner, _ -> true);
         return mayGetGrant
@@ -542,7 +557,7 @@ public final class LockManager {
     }
 
     /** The future fails if the locks were revoked before. The caller then calls {@link #endTransaction}. */
-    public CompletableFuture<@Nullable Void> releaseLocks(LockOwner owner) {
+    public CompletableFuture<@Nullable Void> releaseAllLocks(LockOwner owner) {
         implicitLocks.releaseAll(owner);
         return sendRequest(
                 owner, List.of(), id -> new LockCommand.Release(owner.id, id), LockPurpose.INSTANT, Long.MAX_VALUE);
@@ -751,7 +766,17 @@ public final class LockManager {
         return commands;
     }
 
-    private boolean isHeld(LockOwner owner, Lock lock) {
+    private boolean areHeld(LockOwner owner, List<Lock> locks) {
+        for (int index = 0; index < locks.size(); index++) {
+            if (!isHeld(owner, locks.get(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether {@code owner} can rely on {@code lock}. A copy relies on the locks of its original. */
+    public boolean isHeld(LockOwner owner, Lock lock) {
         if (owner.isCopy) {
             return table.isHeldByEarlierAttempt(owner.identity, lock);
         }

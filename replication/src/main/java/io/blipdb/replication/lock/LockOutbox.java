@@ -3,7 +3,6 @@ package io.blipdb.replication.lock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.blipdb.group.Group;
 import io.blipdb.replication.metrics.Stage;
@@ -168,13 +167,9 @@ public final class LockOutbox {
 
     /** An entry holds each of its {@code candidateLists} once. */
     private static long computeAddedWeight(LockCommand command, Set<List<Lock>> candidateLists) {
-        long weightBytes = 0;
-        if (!(command instanceof LockCommand.TryAcquire) || candidateLists.add(command.locks())) {
-            for (Lock lock : Iterables.concat(command.locks(), command.releasedLocks())) {
-                weightBytes += lock.getWeightBytes();
-            }
-        }
-        return weightBytes;
+        return command instanceof LockCommand.TryAcquire && !candidateLists.add(command.locks())
+                ? 0
+                : LockSets.computeWeightBytes(command.locks()) + LockSets.computeWeightBytes(command.releasedLocks());
     }
 
     private boolean isDue(long nowNanos) {

@@ -102,8 +102,7 @@ final class LockRequests {
         }
         LockOutbox.WeakRequest earlier = withdrawWeakRequest(owner);
         long requestId = ++lastRequestId;
-        List<Lock> locks =
-                repeatsRequests ? owner.weakLocks.assignAllLocks(requestId) : owner.weakLocks.assignNewLocks(requestId);
+        List<Lock> locks = owner.weakLocks.assignLocks(requestId, repeatsRequests);
         if (!locks.isEmpty()) {
             var request = new LockCommand.Acquire(owner.id, requestId, owner.identity, false, locks);
             owner.updateLockNanos = null;
@@ -149,8 +148,10 @@ final class LockRequests {
 
     /** {@code isInTable} was determined after the commands that have ended. */
     void endTransaction(LockOwner owner, boolean isInTable, CompletionBatch completions) {
-        owner.weakLocks.removeLocks(_ -> true);
-        withdrawWeakRequest(owner);
+        if (!owner.weakLocks.isEmpty()) {
+            withdrawWeakRequest(owner);
+            owner.weakLocks.clear();
+        }
         if (owner.wait != null) {
             cancelWait(owner, completions);
         }
@@ -373,14 +374,14 @@ final class LockRequests {
             return request;
         }
         withdrawWeakRequest(owner);
-        Set<Lock> locks = new LinkedHashSet<>(owner.weakLocks.assignAllLocks(request.requestId()));
+        List<Lock> locks = owner.weakLocks.assignLocks(request.requestId(), true);
         locks.addAll(request.locks());
         return new LockCommand.Acquire(
                 owner.id,
                 request.requestId(),
                 acquisition.identity(),
                 acquisition.isInstant(),
-                List.copyOf(locks),
+                locks,
                 request.releasedLocks());
     }
 

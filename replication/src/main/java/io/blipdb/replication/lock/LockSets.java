@@ -42,7 +42,10 @@ public final class LockSets {
      * Returns locks that cover {@code neededLocks}, in key order, so that two requests cannot deadlock each other. Beyond
      * the limits of a request there is one range for each keyspace, which is all of it if the bounds are too long.
      */
-    public static List<Lock> coverLocks(Collection<Lock> neededLocks) {
+    public static List<Lock> coverLocks(List<Lock> neededLocks) {
+        if (neededLocks.size() <= 1 && fitsRequest(neededLocks)) {
+            return List.copyOf(neededLocks);
+        }
         List<Lock> locks = new ArrayList<>(neededLocks.size());
         for (Lock lock : sortLocks(neededLocks)) {
             if (locks.isEmpty() || !locks.getLast().covers(lock)) {
@@ -66,19 +69,6 @@ public final class LockSets {
                 .filter(access -> !access.kind().isColumnRead()
                         || access.end() != null
                         || !counterKeys.contains(new RowKey(access.key())))
-                .toList();
-    }
-
-    /** Returns those of {@code writeLocks} whose keys have no lock in {@code insertLocks}, followed by those locks. */
-    public static List<Lock> addInserts(List<Lock> writeLocks, List<Lock> insertLocks) {
-        if (insertLocks.isEmpty()) {
-            return writeLocks;
-        }
-        Set<RowKey> insertedKeys =
-                insertLocks.stream().map(lock -> new RowKey(lock.key())).collect(toSet());
-        return Stream.concat(
-                        writeLocks.stream().filter(lock -> !insertedKeys.contains(new RowKey(lock.key()))),
-                        insertLocks.stream())
                 .toList();
     }
 
@@ -112,8 +102,16 @@ public final class LockSets {
         return List.copyOf(locks.subList(0, lockCount));
     }
 
-    static boolean fitsRequest(List<Lock> locks) {
+    public static boolean fitsRequest(List<Lock> locks) {
         return countFittingLocks(locks) == locks.size();
+    }
+
+    static long computeWeightBytes(List<Lock> locks) {
+        long weightBytes = 0;
+        for (int index = 0; index < locks.size(); index++) {
+            weightBytes += locks.get(index).getWeightBytes();
+        }
+        return weightBytes;
     }
 
     /** Returns how many of the first {@code locks} fit in a request. */

@@ -112,7 +112,9 @@ final class SharedLockTable {
             changeTable(_ -> rules.granted().prepareSearch(lock));
         }
         // A lock of the committer has passed the conflicting ones; see QueuedRequest.waitsForGrant.
-        return rules.hasConflictingHolder(transactionId, lock) && !rules.isHeld(transactionId, lock);
+        boolean mayInsert = access.kind() == AccessKind.WRITE && access.end() == null;
+        return rules.hasConflictingHolder(transactionId, mayInsert ? Lock.ofInsert(access.key()) : lock)
+                && !rules.isHeld(transactionId, lock);
     }
 
     /** Only the writer may call it. */

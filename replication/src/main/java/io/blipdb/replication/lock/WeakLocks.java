@@ -1,14 +1,13 @@
 package io.blipdb.replication.lock;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The weak locks of one transaction that the table has yet to grant. Their statements were answered without them, so every
- * request that can wait carries them too. The monitor of the {@link LockManager} guards it.
+ * The weak locks of one transaction. Their statements were answered without them, so every request that can wait carries those
+ * that the table has yet to grant. The monitor of the {@link LockManager} guards it, apart from the volatile fields.
  */
 final class WeakLocks {
     /** A larger write awaits its locks, which costs little beside its execution. */
@@ -16,99 +15,135 @@ final class WeakLocks {
 
     private static final long NOT_REQUESTED = 0;
 
-    /** In the order of their statements, each with the latest request for it. */
-    private final Map<Lock, Long> requestIdsByLock = new LinkedHashMap<>(4);
+    /** The locks of one statement, and the latest request for them. */
+    private static final class Batch {
+        private List<Lock> locks;
+        private final LockPurpose purpose;
+        private long requestId = NOT_REQUESTED;
 
-    private long weightBytes;
+        Batch(List<Lock> locks, LockPurpose purpose) {
+            this.locks = locks;
+            this.purpose = purpose;
+        }
+    }
+
+    /** The ungranted ones, in the order of their statements. */
+    private final List<Batch> batches = new ArrayList<>();
+
+    private final List<Batch> grantedBatches = new ArrayList<>();
+
+    private volatile long weightBytes;
 
     /** Whether a request for them has queued or failed, so that no grant is on its way. */
-    private boolean isBlocked;
-
-    /** Any thread may read it. */
-    private volatile boolean isEmpty = true;
+    private volatile boolean isBlocked;
 
     boolean isEmpty() {
-        return isEmpty;
+        return weightBytes == 0;
     }
 
     boolean isBlocked() {
         return isBlocked;
     }
 
-    boolean containsLock(Lock lock) {
-        return requestIdsByLock.containsKey(lock);
+    boolean hasRoom(List<Lock> locks) {
+        return weightBytes + LockSets.computeWeightBytes(locks) <= MAX_WEIGHT_BYTES;
+    }
+
+    boolean hasLock(Predicate<Lock> predicate) {
+        for (Batch batch : batches) {
+            for (int index = 0; index < batch.locks.size(); index++) {
+                if (predicate.test(batch.locks.get(index))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     List<Lock> listLocks() {
-        return List.copyOf(requestIdsByLock.keySet());
+        return batches.stream().flatMap(batch -> batch.locks.stream()).toList();
     }
 
-    boolean hasRoom(List<Lock> locks) {
-        long totalBytes = weightBytes;
-        for (Lock lock : locks) {
-            totalBytes += lock.getWeightBytes();
+    /** Like {@link #listLocks}, with those that were granted and may have been released since. */
+    List<Lock> listAllLocks() {
+        return Stream.concat(grantedBatches.stream(), batches.stream())
+                .flatMap(batch -> batch.locks.stream())
+                .toList();
+    }
+
+    /** Keeps {@code locks}, which must not change afterwards. */
+    void addLocks(List<Lock> locks, LockPurpose purpose) {
+        if (!locks.isEmpty()) {
+            batches.add(new Batch(locks, purpose));
+            updateWeight();
         }
-        return totalBytes <= MAX_WEIGHT_BYTES;
     }
 
-    void addLocks(List<Lock> locks) {
-        for (Lock lock : locks) {
-            if (requestIdsByLock.putIfAbsent(lock, NOT_REQUESTED) == null) {
-                weightBytes += lock.getWeightBytes();
-                isEmpty = false;
+    /** Assigns the locks without a request, or all with {@code includesRequested}, to {@code requestId}, and returns them. */
+    List<Lock> assignLocks(long requestId, boolean includesRequested) {
+        isBlocked &= !includesRequested;
+        List<Lock> locks = new ArrayList<>();
+        for (Batch batch : batches) {
+            if (includesRequested || batch.requestId == NOT_REQUESTED) {
+                batch.requestId = requestId;
+                locks.addAll(batch.locks);
             }
         }
+        return locks;
     }
 
     /** Follows the removal of the request {@code requestId} from the outbox. */
     void unassignLocks(long requestId) {
-        requestIdsByLock.replaceAll((_, id) -> id == requestId ? NOT_REQUESTED : id);
+        for (Batch batch : batches) {
+            batch.requestId = batch.requestId == requestId ? NOT_REQUESTED : batch.requestId;
+        }
     }
 
-    /** Assigns all locks to the request {@code requestId}, and returns them. */
-    List<Lock> assignAllLocks(long requestId) {
-        requestIdsByLock.replaceAll((_, _) -> NOT_REQUESTED);
-        isBlocked = false;
-        return assignNewLocks(requestId);
-    }
-
-    /** Assigns the locks without a request to {@code requestId}, and returns all locks of that request. */
-    List<Lock> assignNewLocks(long requestId) {
-        requestIdsByLock.replaceAll((_, id) -> id == NOT_REQUESTED ? requestId : id);
-        return requestIdsByLock.entrySet().stream()
-                .filter(entry -> entry.getValue() == requestId)
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** Returns whether the granted request {@code requestId} has carried any of the locks. */
+    /** Returns whether the granted request {@code requestId} has carried any locks for EXCLUSION. */
     boolean recordGrant(long requestId) {
-        return removeEntries(entry -> entry.getValue() == requestId);
+        boolean excludes = false;
+        for (int index = batches.size() - 1; index >= 0; index--) {
+            if (batches.get(index).requestId == requestId) {
+                grantedBatches.add(batches.remove(index));
+                excludes |= grantedBatches.getLast().purpose == LockPurpose.EXCLUSION;
+            }
+        }
+        updateWeight();
+        return excludes;
     }
 
     /** Returns whether a lock has no request, or one before {@code requestId}, whose wait that may have replaced. */
     boolean hasLockBefore(long requestId) {
-        return !isEmpty && requestIdsByLock.values().stream().anyMatch(id -> id < requestId);
+        return !isEmpty() && batches.stream().anyMatch(batch -> batch.requestId < requestId);
     }
 
     void recordBlock() {
-        isBlocked = !isEmpty;
+        isBlocked = !isEmpty();
     }
 
-    /** Returns whether there was a lock that matches {@code predicate}. */
-    @CanIgnoreReturnValue
+    /** Returns whether there was an ungranted lock that matches {@code predicate}. */
     boolean removeLocks(Predicate<Lock> predicate) {
-        return removeEntries(entry -> predicate.test(entry.getKey()));
-    }
-
-    private boolean removeEntries(Predicate<Map.Entry<Lock, Long>> predicate) {
-        if (isEmpty || !requestIdsByLock.entrySet().removeIf(predicate)) {
+        if (!hasLock(predicate)) {
             return false;
         }
-        weightBytes = 0;
-        requestIdsByLock.keySet().forEach(lock -> weightBytes += lock.getWeightBytes());
-        isEmpty = requestIdsByLock.isEmpty();
-        isBlocked &= !isEmpty;
+        batches.forEach(batch ->
+                batch.locks = batch.locks.stream().filter(predicate.negate()).toList());
+        batches.removeIf(batch -> batch.locks.isEmpty());
+        updateWeight();
         return true;
+    }
+
+    void clear() {
+        batches.clear();
+        updateWeight();
+    }
+
+    private void updateWeight() {
+        long totalBytes = 0;
+        for (int index = 0; index < batches.size(); index++) {
+            totalBytes += LockSets.computeWeightBytes(batches.get(index).locks);
+        }
+        weightBytes = totalBytes;
+        isBlocked &= totalBytes > 0;
     }
 }

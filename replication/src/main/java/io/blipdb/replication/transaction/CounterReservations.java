@@ -9,6 +9,7 @@ import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowKey;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
@@ -55,6 +56,26 @@ final class CounterReservations {
         this.snapshot = snapshot;
     }
 
+    /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
+    boolean locksCounter(byte[] key) {
+        return settings.getPolicy().kind() == StatementKind.WRITE
+                && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE));
+    }
+
+    /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
+    boolean isHotCounter(byte[] key) {
+        return services.contention().isHotCounter(key) || manager.hasReservations(key) || sharesCounter(key);
+    }
+
+    /** Returns whether the transaction holds only the increment lock of {@code key}. An upgrade would pass other holders. */
+    boolean sharesCounter(byte[] key) {
+        return holdsLock(key, RowLockMode.INCREMENT) && !holdsLock(key, RowLockMode.EXCLUSIVE);
+    }
+
+    private boolean holdsLock(byte[] key, RowLockMode mode) {
+        return settings.getLockOwner().hasSentCommand() && settings.isHeld(Lock.ofKey(key, mode));
+    }
+
     /**
      * Returns null if {@code delta} needs no reservation. A single statement needs one only beside others. If it misses
      * those, its commit is rejected, and its retry sees them or sends a lock command first.
@@ -62,7 +83,7 @@ final class CounterReservations {
     @Nullable
     Claim createClaim(GuardedDelta delta, int writeIndex) {
         LockOwner owner = settings.getLockOwner();
-        if (settings.getStatementKind().isSingleStatement()
+        if (settings.getPolicy().kind().isSingleStatement()
                 && !owner.hasSentCommand()
                 && !manager.hasReservations(delta.key())) {
             return null;
@@ -87,7 +108,8 @@ final class CounterReservations {
         Lock heldLock = manager.findHeldReservation(settings.getLockOwner(), claim.lock());
         var attempt = new Attempt(
                 heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock), restart, nextStep);
-        if ((heldLock != null || settings.getLockOwner().isCopy()) && settings.ignoresOpenInserts()) {
+        if ((heldLock != null || settings.getLockOwner().isCopy())
+                && settings.getPolicy().isReplay()) {
             // The client has the answer already, and the later reservations have respected it. A copy relies on its
             // original.
             attempt.recordUse();
@@ -115,12 +137,12 @@ final class CounterReservations {
 
     /** It does not wait, since the release precedes later requests in the log. A replay may yet need those reservations. */
     void releaseUnusedLocks() {
-        if (!unusedLocks.isEmpty() && !settings.ignoresOpenInserts()) {
+        if (!unusedLocks.isEmpty() && !settings.getPolicy().isReplay()) {
             LockOwner owner = settings.getLockOwner();
             List<Lock> locks = unusedLocks.stream()
                     .map(lock -> requireNonNullElse(manager.findHeldReservation(owner, lock), lock))
                     .toList();
-            var _ = manager.releaseProvisionalLocks(owner, locks);
+            var _ = manager.releaseLocks(owner, locks);
             unusedLocks.clear();
         }
     }
@@ -130,15 +152,11 @@ final class CounterReservations {
      * other's increment lock, so each of the two would wait for the other.
      */
     void checkWrites(List<Write> writes) {
-        if (!settings.hasLockOwner() || !manager.mayHaveReservations()) {
-            return;
-        }
         LockOwner owner = settings.getLockOwner();
         for (Write write : writes) {
             if (write.access().kind() != AccessKind.WRITE
                     || !manager.hasReservations(write.entry().key)
-                    || !manager.listNewLocks(owner, List.of(Lock.of(write.access())))
-                            .isEmpty()) {
+                    || !manager.holdsLock(owner, Lock.of(write.access()))) {
                 continue;
             }
             List<Lock> others = manager.listOtherReservations(owner, write.entry().key, null);
@@ -191,7 +209,7 @@ final class CounterReservations {
             recordUse();
             List<Lock> locks = listLocks(claim);
             LockPurpose purpose =
-                    settings.getStatementKind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
+                    settings.getPolicy().kind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
                     owner, locks, locks.subList(0, 1), purpose, settings.getLockWaitTimeoutNanos());
             return continueAfter(grant == null ? null : snapshot.recordBarrier(grant), this::checkAllReservations);

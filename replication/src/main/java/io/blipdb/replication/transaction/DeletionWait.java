@@ -31,7 +31,7 @@ final class DeletionWait {
         }
         long remainingNanos = settings.getLockWaitTimeoutNanos() - waitedNanos;
         boolean restarts = isRestartable
-                && settings.getStatementKind() == StatementKind.AUTOCOMMIT
+                && settings.getPolicy().kind() == StatementKind.AUTOCOMMIT
                 && remainingNanos > RESTART_INTERVAL_NANOS;
         long timeoutNanos = restarts ? RESTART_INTERVAL_NANOS : remainingNanos;
         return admission

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class LockReservation implements RowReservation {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
 
-    private final TransactionLocks locks;
+    private final StatementLocks statement;
+    private final ImmediateLocks locks;
     private final ScanTurns turns;
     private final AccessKind kind;
     private final int rowCount;
@@ -41,8 +42,9 @@ final class LockReservation implements RowReservation {
     private boolean hasBegunScan;
     private boolean needsMoreRows = true;
 
-    LockReservation(TransactionLocks locks, ScanTurns turns, long rowCount, AccessKind kind) {
-        this.locks = locks;
+    LockReservation(StatementLocks statement, ScanTurns turns, long rowCount, AccessKind kind) {
+        this.statement = statement;
+        this.locks = statement.getImmediateLocks();
         this.turns = turns;
         this.kind = kind;
         this.rowCount = (int) Math.min(rowCount, Integer.MAX_VALUE / 2);
@@ -83,7 +85,7 @@ final class LockReservation implements RowReservation {
 
     @Override
     public boolean offerRow(byte[] key, Object row) {
-        Lock lock = locks.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
+        Lock lock = statement.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
         Availability availability = getAvailability(lock);
         // If an earlier candidate is granted, a row that was kept meanwhile would be hidden from other readers.
         if (availability == Availability.HELD && !candidates.isEmpty() && locks.tryReleaseSkippingLock(lock)) {

@@ -110,7 +110,7 @@ public final class ReplicatedTransaction implements Transaction {
             return getData().examineKey(key, columnMask, requireNonNull(kind), waitPolicy);
         }
         if (mode.awaitsInserts()) {
-            getData().getLocks().claimGapRead(key, null, waitPolicy);
+            getData().getStatementLocks().addGap(key, null, waitPolicy);
         }
         return kind == null && statements.findData() == null
                 ? snapshot.readValue(key)
@@ -146,12 +146,12 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public void lockKeyspace(int keyspaceId, LockMode mode) {
         RowLockMode tableMode = mode == LockMode.SHARED ? RowLockMode.SHARED : RowLockMode.PARENT;
-        getData().getLocks().claimTable(Lock.ofTable(keyspaceId, tableMode));
+        getData().getStatementLocks().addTableLock(Lock.ofTable(keyspaceId, tableMode));
     }
 
     @Override
     public void lockGlobally() {
-        getData().getLocks().claimTable(Lock.ofGlobal(RowLockMode.SHARED));
+        getData().getStatementLocks().addTableLock(Lock.ofGlobal(RowLockMode.SHARED));
     }
 
     @Override
@@ -161,7 +161,10 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public RowReservation beginReservation(long rowCount, LockMode mode) {
-        return getData().getLocks().beginReservation(rowCount, ReadKinds.getLockingKind(mode));
+        return getData()
+                .getStatementLocks()
+                .getImmediateLocks()
+                .beginReservation(rowCount, ReadKinds.getLockingKind(mode));
     }
 
     @Override
@@ -249,7 +252,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
-        if (getData().getLocks().locksCounter(key)) {
+        if (getData().getReservations().locksCounter(key)) {
             return false;
         }
         requireDiskSpace(key);
@@ -331,7 +334,7 @@ public final class ReplicatedTransaction implements Transaction {
             statements.discardState();
         }
         commit = null;
-        return services.locks().releaseLocks(settings.getLockOwner()).whenComplete((_, _) -> releaseLocks());
+        return services.locks().releaseAllLocks(settings.getLockOwner()).whenComplete((_, _) -> releaseLocks());
     }
 
     @Override

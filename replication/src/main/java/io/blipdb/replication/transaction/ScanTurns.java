@@ -39,8 +39,8 @@ final class ScanTurns {
     private final TransactionServices services;
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
-    private final TransactionLocks locks;
-    private final TransactionLocks.Statement statement;
+    private final TransactionData data;
+    private final ImmediateLocks locks;
     private final LockManager manager;
 
     /** A turn that this statement leads, and for which it has not finished its scan. */
@@ -58,22 +58,17 @@ final class ScanTurns {
     /** Whether the statement holds rows or has met a table lock. It then finishes by itself, and without a turn. */
     private boolean needsOwnScan;
 
-    ScanTurns(
-            TransactionServices services,
-            TransactionSettings settings,
-            TransactionSnapshot snapshot,
-            TransactionLocks locks,
-            TransactionLocks.Statement statement) {
-        this.services = services;
-        this.settings = settings;
-        this.snapshot = snapshot;
+    ScanTurns(TransactionData data, ImmediateLocks locks) {
+        this.services = data.getServices();
+        this.settings = data.getSettings();
+        this.snapshot = data.getSnapshot();
+        this.data = data;
         this.locks = locks;
-        this.statement = statement;
         this.manager = services.locks();
     }
 
     QueryKey createKey(Object query, int keyspaceId, AccessKind kind) {
-        return new QueryKey(query, keyspaceId, kind, settings.excludesReferences());
+        return new QueryKey(query, keyspaceId, kind, settings.getPolicy().children() != null);
     }
 
     /** Returns the grant of {@code query}, if its rows are still locked and unchanged. */
@@ -106,7 +101,7 @@ final class ScanTurns {
             return turn;
         }
         turnQuery = null;
-        if (needsOwnScan || hasWaited || settings.ignoresOpenInserts()) {
+        if (needsOwnScan || hasWaited || settings.getPolicy().isReplay()) {
             return null;
         }
         turn = services.contention().getScanQueues().tryTakeTurn(startKey, rowCount);
@@ -166,7 +161,7 @@ final class ScanTurns {
     private boolean canShare(QueryKey query) {
         return query.kind() == AccessKind.EXCLUSIVE
                 && !manager.holdsLockInKeyspace(settings.getLockOwner(), query.keyspaceId())
-                && statement.getEarlierAccesses().stream()
+                && data.getTable().getEarlierAccesses().stream()
                         .noneMatch(access -> Keys.getKeyspaceId(access.key()) == query.keyspaceId()
                                 && access.kind() != AccessKind.READ
                                 && access.kind() != AccessKind.SNAPSHOT_READ);

@@ -29,7 +29,7 @@ final class TableEntry {
     byte @Nullable [] row;
 
     /** The latest request that includes the lock of a read of this entry, and whether that lock is exclusive. */
-    StatementClaims.@Nullable Request lockRequest;
+    PendingLocks.@Nullable Request lockRequest;
 
     boolean isLockExclusive;
 
@@ -51,7 +51,7 @@ final class TableEntry {
     }
 
     /** Returns the request whose lock on this entry is strong enough for an access of {@code kind}, or null. */
-    StatementClaims.@Nullable Request findLockRequest(AccessKind kind) {
+    PendingLocks.@Nullable Request findLockRequest(AccessKind kind) {
         return isLockExclusive || kind == AccessKind.SHARED ? lockRequest : null;
     }
 }

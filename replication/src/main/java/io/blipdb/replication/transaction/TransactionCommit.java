@@ -101,12 +101,12 @@ final class TransactionCommit implements CommitRequest {
     public @Nullable CompletableFuture<@Nullable Void> acquireLocks() {
         if (owner.hasUngrantedWeakLocks()) {
             boolean isBlocked = services.locks().dropWeakRequest(owner);
-            if (data.hasWrites() && (isBlocked || needsLargeWritesetLock())) {
+            if (data.getWriteCount() > 0 && (isBlocked || needsLargeWritesetLock())) {
                 return acquireWeakLocks()
                         .<@Nullable Void>thenCompose(
                                 _ -> requireNonNullElse(acquireLargeWritesetLock(), ReplicatedTransaction.COMPLETED));
             }
-            omitsLocks = data.hasWrites();
+            omitsLocks = data.getWriteCount() > 0;
         }
         return acquireLargeWritesetLock();
     }

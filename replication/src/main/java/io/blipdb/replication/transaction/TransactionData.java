@@ -9,6 +9,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
@@ -18,10 +19,11 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockFlag;
+import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads and writes of one transaction over its snapshot. Each looks up its key in the {@link TransactionTable} once,
- * and then claims the lock, records the access and finds the value through that entry.
+ * and then adds the pending lock, records the access and finds the value through that entry.
  */
-final class TransactionData implements TransactionLocks.Statement {
+final class TransactionData {
     private final TransactionServices services;
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
-    private final TransactionLocks locks;
     private final UpdateLocks updateLocks;
     private final ReadCompactor readCompactor = new ReadCompactor();
     private final UndoneInserts undoneInserts = new UndoneInserts();
@@ -44,7 +45,12 @@ final class TransactionData implements TransactionLocks.Statement {
     private @Nullable TransactionTable table = new TransactionTable();
 
     private long reservedBytes;
-    private int statementStartWriteCount;
+    private StatementLocks locks;
+
+    // Created on demand.
+    private @Nullable ParentLocks parentLocks;
+    private @Nullable CounterReservations reservations;
+
     private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
     /** Null unless the current statement has deleted a row. */
@@ -58,12 +64,47 @@ final class TransactionData implements TransactionLocks.Statement {
         this.services = services;
         this.settings = settings;
         this.snapshot = snapshot;
-        this.locks = new TransactionLocks(services, settings, snapshot, this);
-        this.updateLocks = new UpdateLocks(services, locks, isolationLevel != IsolationLevel.SERIALIZABLE);
+        this.locks = new StatementLocks(this, true, true);
+        this.updateLocks = new UpdateLocks(this, isolationLevel != IsolationLevel.SERIALIZABLE);
     }
 
-    TransactionLocks getLocks() {
+    TransactionServices getServices() {
+        return services;
+    }
+
+    TransactionSettings getSettings() {
+        return settings;
+    }
+
+    LockPolicy getPolicy() {
+        return settings.getPolicy();
+    }
+
+    TransactionSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    StatementLocks getStatementLocks() {
         return locks;
+    }
+
+    @Nullable
+    ParentLocks findParentLocks() {
+        return parentLocks;
+    }
+
+    ParentLocks getParentLocks() {
+        if (parentLocks == null) {
+            parentLocks = new ParentLocks(this);
+        }
+        return parentLocks;
+    }
+
+    CounterReservations getReservations() {
+        if (reservations == null) {
+            reservations = new CounterReservations(services, settings, snapshot);
+        }
+        return reservations;
     }
 
     UpdateLocks getUpdateLocks() {
@@ -85,8 +126,8 @@ final class TransactionData implements TransactionLocks.Statement {
             boolean isNewAccess = kind != null && recordRead(entry, kind, columnMask);
             byte[] value = readValue(entry, columnMask);
             if (isNewAccess && kind == AccessKind.REFERENCE) {
-                locks.claimParent(key, value != null);
-                undoneInserts.recordReference(key, statementStartWriteCount);
+                locks.addParent(key, value != null);
+                undoneInserts.recordReference(key, getTable().getStatementStartWriteCount());
             }
             return value;
         }
@@ -105,9 +146,9 @@ final class TransactionData implements TransactionLocks.Statement {
         if (policy != LockWaitPolicy.SKIP_LOCKED) {
             recordRead(key, kind, columnMask);
             Access read = Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE);
-            locks.claimCurrentRead(read);
+            locks.addCurrentRead(read);
             if (kind == AccessKind.SNAPSHOT_READ) {
-                locks.getClaims().addExaminedRead(read);
+                locks.addExaminedRead(read);
             }
         }
         TableEntry entry = getTable().getEntry(key);
@@ -124,8 +165,7 @@ final class TransactionData implements TransactionLocks.Statement {
             LockWaitPolicy policy,
             boolean awaitsInserts) {
         if (policy == LockWaitPolicy.SKIP_LOCKED) {
-            locks.preferLatestSnapshot();
-            locks.recordSkippingRead();
+            locks.getImmediateLocks().beginSkippingScan();
         }
         reserveReadMemory();
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
@@ -140,7 +180,7 @@ final class TransactionData implements TransactionLocks.Statement {
         locks.disableRestart();
     }
 
-    /** Claims the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */
+    /** Adds the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */
     boolean lockKey(byte[] key, AccessKind kind, LockWaitPolicy policy) {
         return lockEntry(getTable().getEntry(key), kind, policy);
     }
@@ -153,9 +193,9 @@ final class TransactionData implements TransactionLocks.Statement {
         recordRead(key, AccessKind.READ, columnMask);
         Access read = Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE);
         if (Keys.getKeyspaceId(key) != Keys.CATALOG_KEYSPACE_ID) {
-            locks.claimCurrentRead(read);
-        } else if (settings.getStatementKind() != StatementKind.BACKGROUND) {
-            locks.getClaims().addDefinitionRead(read);
+            locks.addCurrentRead(read);
+        } else if (settings.getPolicy().kind() != StatementKind.BACKGROUND) {
+            locks.getPending().addDefinitionRead(read);
         }
     }
 
@@ -174,11 +214,10 @@ final class TransactionData implements TransactionLocks.Statement {
         TableEntry entry = getTable().getEntry(key);
         if (readValue(entry, ColumnMask.EXISTENCE) == null) {
             entry.isInserted |= entry.write == null;
-            lockAndWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null);
-            locks.claimInsert(key, true);
+            locks.addInsert(addWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null));
             return true;
         }
-        locks.getClaims().addWrite(entry, entry.createAccess(locks.getDuplicateLockKind(), ColumnMask.ALL));
+        locks.addDuplicate(entry);
         recordRead(entry, AccessKind.READ, ColumnMask.EXISTENCE);
         return false;
     }
@@ -186,10 +225,8 @@ final class TransactionData implements TransactionLocks.Statement {
     void writeIndexEntry(byte[] key, byte @Nullable [] value) {
         TableEntry entry = getTable().getEntry(key);
         entry.isInserted |= entry.write == null && value != null;
-        locks.getClaims().addIndexEntry(addWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null));
-        if (value != null) {
-            locks.claimInsert(key, false);
-        }
+        addWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null);
+        locks.addIndexEntry(key, value != null);
     }
 
     void writeUncertified(byte[] key, byte[] value) {
@@ -200,7 +237,7 @@ final class TransactionData implements TransactionLocks.Statement {
         if (Arrays.compareUnsigned(from, to) < 0) {
             Access access = addWrite(getTable().getEntry(from, to), kind, ColumnMask.ALL, null, null);
             if (kind.needsLock()) {
-                locks.getClaims().addRead(Lock.of(access));
+                locks.getPending().addRead(Lock.of(access));
             }
         }
     }
@@ -208,7 +245,9 @@ final class TransactionData implements TransactionLocks.Statement {
     boolean addDelta(byte[] key, byte[] step, long columnMask) {
         TableEntry entry = getTable().getEntry(key);
         Write previous = getTable().findWrite(entry);
-        if (previous == null && services.contention().isObservedCounter(key) && !locks.sharesCounter(key)) {
+        if (previous == null
+                && services.contention().isObservedCounter(key)
+                && !getReservations().sharesCounter(key)) {
             return false;
         }
         List<byte[]> steps = List.of(step);
@@ -231,8 +270,8 @@ final class TransactionData implements TransactionLocks.Statement {
             steps.add(step);
         }
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
-        CounterReservations.Claim reservation = locks.getReservations().createClaim(delta, getWriteCount());
-        if (reservation != null && !locks.getReservations().hasRoom(reservation)) {
+        CounterReservations.Claim reservation = getReservations().createClaim(delta, getWriteCount());
+        if (reservation != null && !getReservations().hasRoom(reservation)) {
             return false;
         }
         if (reservation == null && snapshot.isUnverified()) {
@@ -240,7 +279,7 @@ final class TransactionData implements TransactionLocks.Statement {
             throw new RestartStatementException(snapshot.requestBarrier());
         }
         lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
-        locks.getClaims().reservation = reservation;
+        locks.getPending().reservation = reservation;
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }
@@ -261,31 +300,67 @@ final class TransactionData implements TransactionLocks.Statement {
 
     void endStatement() {
         snapshot.closeCursors();
-        locks.getCascadeGuard().endStatement(snapshot);
+        if (parentLocks != null) {
+            parentLocks.getCascadeGuard().endStatement(snapshot);
+            parentLocks.endExecution();
+        }
         getTable().endStatement();
         undoneInserts.clearInserts();
-        statementStartWriteCount = getWriteCount();
         deletionWait = null;
     }
 
-    /** Undoes the writes after the first {@code writeCount}. No reader has to wait for the inserts among them. */
+    /** Starts a statement other than the first. */
+    void beginStatement(boolean takesSnapshot) {
+        locks = new StatementLocks(this, false, takesSnapshot);
+    }
+
+    /** See {@link io.blipdb.replication.StatementControl#acquireLocksAndValidate}. It includes the disk space of deletions. */
+    CompletableFuture<@Nullable Void> acquireLocksAndValidate() {
+        if (reservations != null) {
+            reservations.releaseUnusedLocks();
+        }
+        CompletableFuture<@Nullable Void> acquisition = locks.acquireLocks(false);
+        DeletionWait wait = deletionWait;
+        if (wait == null) {
+            return acquisition;
+        }
+        long encodedBytes = getTable().getEncodedBytes();
+        boolean isRestartable = locks.getRestarts().isAllowed();
+        return snapshot.continueAfter(acquisition, () -> wait.awaitSpace(encodedBytes, isRestartable));
+    }
+
+    /** See {@link CounterReservations#checkWrites}. */
+    void checkReservations() {
+        if (settings.hasLockOwner() && services.locks().mayHaveReservations()) {
+            getReservations().checkWrites(getTable().listWritesAfter(getTable().getStatementStartWriteCount()));
+        }
+    }
+
+    /** Undoes the writes after the first {@code writeCount}. */
     void rollbackTo(int writeCount) {
         undoneInserts.recordRollback(getTable().listWritesAfter(writeCount));
         getTable().rollbackTo(writeCount);
-        locks.getReservations().rollbackTo(writeCount);
-        locks.getClaims().removeLastInserts(lock -> {
+        locks.getPending().hasUndoneWrites = true;
+        if (reservations != null) {
+            reservations.rollbackTo(writeCount);
+        }
+    }
+
+    /** An undone insert still locks its absent key, but no reader has to wait for its row. */
+    void removeUndoneInsertFlags() {
+        locks.getPending().replaceWrites(lock -> {
             Write write = getTable().findWrite(getTable().getEntry(lock.key()));
-            return write == null || write.value() == null;
+            return write == null || write.value() == null ? lock.withFlag(LockFlag.NONE) : lock;
         });
     }
 
     /** At READ COMMITTED, the keys of the statement's rejected rows get no locks, but wait for uncommitted inserts. */
-    void unclaimRejectedRows() {
+    void omitRejectedRows() {
         Set<TableEntry> entries = undoneInserts.convertInserts(getTable(), AccessKind.SNAPSHOT_READ);
         if (!entries.isEmpty()) {
-            entries.forEach(entry -> locks.claimGapRead(entry.key, null, LockWaitPolicy.WAIT));
-            locks.getClaims()
-                    .removeWrites(key -> !hasWriteOrDuplicate(getTable().getEntry(key)));
+            entries.forEach(entry -> locks.addGap(entry.key, null, LockWaitPolicy.WAIT));
+            locks.getPending()
+                    .replaceWrites(lock -> hasWriteOrDuplicate(getTable().getEntry(lock.key())) ? lock : null);
             releaseUnusedLocks();
         }
     }
@@ -297,19 +372,22 @@ final class TransactionData implements TransactionLocks.Statement {
 
     /** See {@link io.blipdb.replication.Transaction#releaseUndoneWrites}. A null {@code readKind} records no read. */
     void releaseUndoneWrites(@Nullable AccessKind readKind) {
-        // Without its lock, a certified read would turn the wait of another writer into a failure of this transaction.
-        if (readKind != AccessKind.READ) {
-            undoneInserts.convertInserts(getTable(), readKind);
-            undoneInserts.convertReferences(getTable(), readKind);
+        undoneInserts.convertSavepoint(getTable(), readKind);
+        if (reservations != null) {
+            reservations.keepUnusedLocks();
         }
-        locks.getReservations().keepUnusedLocks();
         releaseUnusedLocks();
     }
 
     /** A later statement of a replay may need the locks of an undone one. */
     void releaseUnusedLocks() {
-        locks.getReservations().releaseUnusedLocks();
-        if (!settings.ignoresOpenInserts() && settings.hasLockOwner()) {
+        if (reservations != null) {
+            reservations.releaseUnusedLocks();
+        }
+        if (undoneInserts.hasUnusedLocks() && !getPolicy().isReplay() && settings.hasLockOwner()) {
+            services.locks()
+                    .requestWeakLocks(
+                            settings.getLockOwner(), undoneInserts.takeAbsentKeyLocks(), LockPurpose.PROGRESS);
             services.locks().releaseUnusedLocks(settings.getLockOwner(), undoneInserts.takeUnusedLocks(getTable()));
         }
     }
@@ -317,7 +395,7 @@ final class TransactionData implements TransactionLocks.Statement {
     void discardStatement() {
         undoneInserts.clearInserts();
         snapshot.closeCursors();
-        locks.discardClaims();
+        locks.endExecution();
         getTable().discardStatement();
     }
 
@@ -337,66 +415,8 @@ final class TransactionData implements TransactionLocks.Statement {
         reservedBytes = 0;
     }
 
-    @Override
-    public List<Access> getAccesses() {
-        return getTable().getStatementAccesses();
-    }
-
-    @Override
-    public List<Access> getEarlierAccesses() {
-        List<Access> accesses = getTable().getAccesses();
-        return accesses.subList(0, accesses.size() - getAccesses().size());
-    }
-
-    @Override
-    public boolean hasWrites() {
-        return getWriteCount() > 0;
-    }
-
-    @Override
-    public boolean hasOwnWrites() {
-        return getWriteCount() > statementStartWriteCount;
-    }
-
-    @Override
-    public List<Write> listOwnWrites() {
-        return getTable().listWritesAfter(statementStartWriteCount);
-    }
-
-    @Override
-    public boolean needsLock(Lock lock) {
-        return getTable().needsLock(lock);
-    }
-
-    @Override
-    public void certifyRead(Access read) {
-        getTable().addAccess(read);
-    }
-
-    @Override
-    public boolean hasEarlierWrite(Access access) {
-        if (statementStartWriteCount == 0) {
-            return false;
-        }
-        byte[] end = access.end();
-        Collection<byte[]> keys =
-                end == null ? List.of(access.key()) : getTable().sortKeys().subSet(access.key(), end);
-        return keys.stream().anyMatch(key -> getTable().findWrite(key, statementStartWriteCount) != null);
-    }
-
-    @Override
-    public CompletableFuture<@Nullable Void> reserveDiskSpaceAfter(
-            CompletableFuture<@Nullable Void> confirmation, boolean isRestartable) {
-        DeletionWait wait = deletionWait;
-        if (wait == null) {
-            return confirmation;
-        }
-        long encodedBytes = getTable().getEncodedBytes();
-        return snapshot.continueAfter(confirmation, () -> wait.awaitSpace(encodedBytes, isRestartable));
-    }
-
-    @Override
-    public RestartStatementException restartOnLatestSnapshot() {
+    /** Discards the execution, and starts to move the snapshot past every commit so far. */
+    RestartStatementException restartOnLatestSnapshot() {
         long seqno = services.appliedState().getWindow().getCertifiedSeqno();
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
@@ -410,7 +430,7 @@ final class TransactionData implements TransactionLocks.Statement {
         if (write != null && write.delta() != null) {
             services.contention().recordObservedCounter(entry.key);
         }
-        if (!claimAndRecord(entry, kind, ColumnMask.ALL, policy)) {
+        if (!lockAndRecord(entry, kind, ColumnMask.ALL, policy)) {
             return false;
         }
         reserveMemory();
@@ -418,17 +438,17 @@ final class TransactionData implements TransactionLocks.Statement {
     }
 
     @CanIgnoreReturnValue
-    private boolean claimAndRecord(TableEntry entry, AccessKind kind, long columnMask, LockWaitPolicy policy) {
-        boolean needsClaim = !locks.getClaims().isLocked(entry, kind);
+    private boolean lockAndRecord(TableEntry entry, AccessKind kind, long columnMask, LockWaitPolicy policy) {
+        boolean needsLock = !locks.getPending().isLocked(entry, kind);
         if (policy != LockWaitPolicy.WAIT) {
-            if (!locks.claimRead(entry.createAccess(kind, columnMask), policy)) {
+            if (!locks.addRead(entry.createAccess(kind, columnMask), policy)) {
                 return false;
             }
-            needsClaim = false;
+            needsLock = false;
         }
         Access access = getTable().addAccess(entry, kind, columnMask);
-        if (needsClaim) {
-            locks.getClaims().addRead(entry, locks.chooseReadLock(access));
+        if (needsLock) {
+            locks.getPending().addRead(entry, locks.chooseReadLock(access));
         }
         return true;
     }
@@ -448,7 +468,7 @@ final class TransactionData implements TransactionLocks.Statement {
         int accessCount = getTable().getAccesses().size();
         getTable().addAccess(entry, kind, columnMask | ColumnMask.EXISTENCE);
         if (kind == AccessKind.REFERENCE) {
-            locks.claimCurrentRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
+            locks.addCurrentRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
         }
         if (getTable().getAccesses().size() > accessCount && ReadCompactor.isPlainRead(kind, entry.key)) {
             readCompactor.recordRead(getTable());
@@ -457,14 +477,15 @@ final class TransactionData implements TransactionLocks.Statement {
 
     private void lockAndWrite(
             TableEntry entry, AccessKind kind, long columnMask, byte @Nullable [] value, @Nullable GuardedDelta delta) {
-        locks.getClaims().addWrite(entry, addWrite(entry, kind, columnMask, value, delta));
+        locks.addWrite(entry, addWrite(entry, kind, columnMask, value, delta));
     }
 
     @CanIgnoreReturnValue
     private Access addWrite(
             TableEntry entry, AccessKind kind, long columnMask, byte @Nullable [] value, @Nullable GuardedDelta delta) {
-        if (value == null && kind == AccessKind.WRITE && entry.end == null) {
-            locks.getCascadeGuard()
+        if (value == null && kind == AccessKind.WRITE && entry.end == null && parentLocks != null) {
+            parentLocks
+                    .getCascadeGuard()
                     .checkDeletion(entry.key, services.appliedState().getWindow());
         }
         Access access = getTable().addWrite(entry, kind, columnMask, value, delta);
@@ -546,9 +567,9 @@ final class TransactionData implements TransactionLocks.Statement {
                 return;
             }
             if (awaitsInserts) {
-                locks.claimGapRead(from, to, policy);
+                locks.addGap(from, to, policy);
             } else if (kind != null && !kind.isColumnRead()) {
-                locks.claimRead(new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE), policy);
+                locks.addRead(new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE), policy);
             }
         }
 
@@ -557,20 +578,19 @@ final class TransactionData implements TransactionLocks.Statement {
             if (kind == null) {
                 return;
             }
-            locks.getClaims().rowCount += entryCount;
+            locks.getPending().rowCount += entryCount;
             if (Arrays.compareUnsigned(from, to) < 0) {
                 if (awaitsInserts) {
-                    locks.claimGapRead(from, to, policy);
+                    locks.addGap(from, to, policy);
                 }
                 if (awaitsInserts && kind == AccessKind.SNAPSHOT_READ) {
-                    locks.getClaims()
-                            .addExaminedRead(new Access(AccessKind.READ, from, to, columnMask | ColumnMask.EXISTENCE));
+                    locks.addExaminedRead(new Access(AccessKind.READ, from, to, columnMask | ColumnMask.EXISTENCE));
                 }
                 TableEntry entry = getTable().getEntry(from, to);
                 if (kind.isColumnRead()) {
                     addRead(entry, kind, columnMask);
                 } else {
-                    claimAndRecord(entry, kind, columnMask | ColumnMask.EXISTENCE, policy);
+                    lockAndRecord(entry, kind, columnMask | ColumnMask.EXISTENCE, policy);
                 }
                 updateLocks.trackRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
             }

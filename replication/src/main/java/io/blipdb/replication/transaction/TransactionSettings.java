@@ -1,22 +1,22 @@
 package io.blipdb.replication.transaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
-import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.LockOwnership;
 import io.blipdb.replication.LockPolicy;
-import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockOwner;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The identity of a transaction and how it locks. A retry takes them over, and with them the locks. */
-final class TransactionSettings implements LockOwnership {
+final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks {
     private final TransactionServices services;
     private final Executor executor;
     private @Nullable LockOwner lockOwner;
@@ -38,28 +38,8 @@ final class TransactionSettings implements LockOwnership {
         }
     }
 
-    StatementKind getStatementKind() {
-        return policy.kind();
-    }
-
     long getLockWaitTimeoutNanos() {
         return TimeUnit.NANOSECONDS.convert(policy.waitTimeout());
-    }
-
-    boolean skipsUnheldRows() {
-        return policy.replay() == LockPolicy.Replay.MOVE;
-    }
-
-    boolean ignoresOpenInserts() {
-        return policy.isReplay();
-    }
-
-    boolean excludesReferences() {
-        return policy.children() != null;
-    }
-
-    ChildKeyspaces getChildKeyspaces() {
-        return requireNonNull(policy.children());
     }
 
     boolean hasLockOwner() {
@@ -78,6 +58,16 @@ final class TransactionSettings implements LockOwnership {
     @Nullable
     TransactionException findLockLoss() {
         return lockOwner == null ? null : lockOwner.findLockLoss();
+    }
+
+    @Override
+    public boolean isHeld(Lock lock) {
+        return lockOwner != null && services.locks().isHeld(lockOwner, lock);
+    }
+
+    @Override
+    public boolean hasRoom(List<Lock> locks) {
+        return services.locks().hasRoomForOptionalLocks(getLockOwner(), locks);
     }
 
     @Override
@@ -125,6 +115,11 @@ final class TransactionSettings implements LockOwnership {
     @Override
     public @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements() {
         return services.locks().awaitSingleStatements(getLockOwner());
+    }
+
+    @Override
+    public boolean tryReleaseWeakLocks(Set<Integer> keyspaceIds) {
+        return services.locks().tryReleaseWeakLocks(getLockOwner(), keyspaceIds);
     }
 
     @Override

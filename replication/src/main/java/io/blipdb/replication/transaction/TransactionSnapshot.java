@@ -237,6 +237,13 @@ final class TransactionSnapshot {
         return !isPinned && Boolean.FALSE.equals(findConflict(accesses));
     }
 
+    /** Returns whether the window has a commit after this snapshot that conflicts with {@code access}. */
+    boolean hasLaterConflict(Access access) {
+        return services.appliedState()
+                .getWindow()
+                .hasConflict(access, getCurrent().getSeqno());
+    }
+
     boolean needsBarrier() {
         return needsBarrier;
     }

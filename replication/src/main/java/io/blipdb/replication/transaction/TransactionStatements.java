@@ -18,8 +18,6 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockPurpose;
-import io.blipdb.replication.lock.LockSets;
-import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -85,25 +83,8 @@ final class TransactionStatements implements StatementControl {
         if (retryCount >= FIRST_LOCKING_RETRY) {
             List<Access> lockedAccesses = new ArrayList<>(accesses);
             lockedAccesses.remove(CATALOG_READ);
-            plannedLocks = planLocks(LockSets.omitCounterReads(lockedAccesses, lockedAccesses));
+            plannedLocks = LockPlanner.planRetryLocks(lockedAccesses);
         }
-    }
-
-    private List<Lock> planLocks(List<Access> accesses) {
-        List<Lock> references = new ArrayList<>();
-        List<Access> otherAccesses = new ArrayList<>();
-        for (Access access : accesses) {
-            if (access.kind() == AccessKind.REFERENCE && access.end() == null) {
-                references.add(Lock.ofKey(access.key(), RowLockMode.REFERENCE));
-            } else {
-                otherAccesses.add(access);
-            }
-        }
-        List<Lock> otherLocks = LockSets.coverLocks(LockSets.toLocks(otherAccesses));
-        List<Lock> locks = LockSets.addReferences(otherLocks, references);
-        return locks.size() == otherLocks.size() + references.size()
-                ? locks
-                : LockSets.coverLocks(LockSets.toLocks(accesses));
     }
 
     @Override
@@ -127,7 +108,7 @@ final class TransactionStatements implements StatementControl {
         cancelStatement();
         if (snapshot.isPresent()) {
             endPreviousStatement();
-            getData().getLocks().beginStatement(isolationLevel == IsolationLevel.READ_COMMITTED);
+            getData().beginStatement(isolationLevel == IsolationLevel.READ_COMMITTED);
         }
         if (!localRead && !services.appliedState().isPrimary()) {
             return createNotPrimaryFuture();
@@ -207,12 +188,11 @@ final class TransactionStatements implements StatementControl {
             snapshot.closeCursors();
             if (isolationLevel == IsolationLevel.READ_COMMITTED
                     && !certifiesReads
-                    && !settings.getStatementKind().isSingleStatement()) {
-                getData().unclaimRejectedRows();
+                    && !settings.getPolicy().kind().isSingleStatement()) {
+                getData().omitRejectedRows();
             }
-            CompletableFuture<@Nullable Void> confirmation =
-                    getData().getLocks().acquireLocksAndValidate();
-            return speculative && !hasWrites() && !getData().getLocks().followsLogRound()
+            CompletableFuture<@Nullable Void> confirmation = getData().acquireLocksAndValidate();
+            return speculative && !hasWrites() && !getData().getStatementLocks().followsLogRound()
                     ? snapshot.continueAfter(confirmation, this::confirmSpeculativeReads)
                     : confirmation;
         } catch (RestartStatementException | TransactionException failure) {
@@ -228,7 +208,9 @@ final class TransactionStatements implements StatementControl {
     @Override
     public void restartStatement() {
         getData().discardStatement();
-        if ((updateLocksAllowed || snapshot.isUnverified() || settings.getStatementKind() == StatementKind.AUTOCOMMIT)
+        if ((updateLocksAllowed
+                        || snapshot.isUnverified()
+                        || settings.getPolicy().kind() == StatementKind.AUTOCOMMIT)
                 && getData().getTable().getAccesses().isEmpty()) {
             // Nothing depends on the old snapshot, on which a statement that has waited for a lock would restart again.
             snapshot.moveToLatest();
@@ -242,7 +224,7 @@ final class TransactionStatements implements StatementControl {
             services.locks().cancelWait(settings.getLockOwner());
         }
         if (!ended && data != null) {
-            if (data.getLocks().hasFailedConfirmation()) {
+            if (data.getStatementLocks().hasFailedAcquisition()) {
                 data.discardStatement();
             }
             data.releaseUnusedLocks();
@@ -299,12 +281,7 @@ final class TransactionStatements implements StatementControl {
 
     @Override
     public void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
-        getData().getLocks().releaseUnconfirmedLocks(keyspaceIds);
-    }
-
-    @Override
-    public void releaseDefinitionLocks() {
-        getData().getLocks().releaseDefinitionLocks();
+        getData().getStatementLocks().releaseUnconfirmedLocks(keyspaceIds);
     }
 
     TransactionData getData() {
@@ -347,7 +324,7 @@ final class TransactionStatements implements StatementControl {
     boolean certifyReadsIfHot(byte[] counterKey) {
         ContentionTracker contention = services.contention();
         if (!certifiesReads
-                && getData().getLocks().isHotCounter(counterKey)
+                && getData().getReservations().isHotCounter(counterKey)
                 && !contention.isObservedCounter(counterKey)) {
             certifiesReads = true;
             getData().certifySnapshotReads();
@@ -369,17 +346,18 @@ final class TransactionStatements implements StatementControl {
         if (mode == LockMode.PLAIN && (certifiesReads || speculative)) {
             return AccessKind.READ;
         }
-        if (mode.isExamined() && (certifiesReads || settings.getStatementKind().isSingleStatement())) {
+        if (mode.isExamined() && (certifiesReads || settings.getPolicy().kind().isSingleStatement())) {
             return AccessKind.READ;
         }
         if (mode == LockMode.PLAIN && isWriteAtRepeatableRead()) {
-            getData().getLocks().claimCurrentPlainReads();
+            getData().getStatementLocks().addCurrentPlainReads();
             return AccessKind.READ;
         }
         AccessKind kind =
                 ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
-        if ((kind == null || kind == AccessKind.SNAPSHOT_READ) && data != null) {
-            data.getLocks().recordUncertifiedRead(key, waitPolicy, isolationLevel);
+        ParentLocks parents = data == null ? null : data.findParentLocks();
+        if (parents != null && (kind == null || kind == AccessKind.SNAPSHOT_READ)) {
+            parents.recordUncertifiedRead(key, waitPolicy, isolationLevel);
         }
         return kind;
     }
@@ -387,7 +365,7 @@ final class TransactionStatements implements StatementControl {
     /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */
     private boolean isWriteAtRepeatableRead() {
         return isolationLevel == IsolationLevel.REPEATABLE_READ
-                && switch (settings.getStatementKind()) {
+                && switch (settings.getPolicy().kind()) {
                     case WRITE, APPEND, COUNTED_APPEND, LOCKING_WRITE -> true;
                     case AUTOCOMMIT -> !singleQuery;
                     case QUERY, CONTENDED_QUERY, BACKGROUND -> false;

@@ -1,6 +1,7 @@
 package io.blipdb.replication.transaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.blipdb.replication.transaction.SharedLists.append;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -62,6 +63,7 @@ final class TransactionTable {
 
     private List<GuardedDelta> deltas = List.of();
     private int statementStartDeltaCount;
+    private int statementStartWriteCount;
 
     /** The deltas that the current statement has rolled back. */
     private List<Write> discardedDeltas = List.of();
@@ -141,6 +143,11 @@ final class TransactionTable {
         return statementStartIndex == 0 ? all : all.subList(statementStartIndex, all.size());
     }
 
+    /** Returns the accesses of the statements before the current one. */
+    List<Access> getEarlierAccesses() {
+        return getAccesses().subList(0, statementStartIndex);
+    }
+
     TableEntry getAccessEntry(int accessIndex) {
         return requireNonNull(accessEntries[accessIndex]);
     }
@@ -151,7 +158,7 @@ final class TransactionTable {
 
     /** Replaces the accesses of the earlier statements, and those of the current one, by {@code rewriter}'s results. */
     void rewriteAccesses(UnaryOperator<List<Access>> rewriter) {
-        List<Access> earlier = rewriter.apply(new ArrayList<>(getAccesses().subList(0, statementStartIndex)));
+        List<Access> earlier = rewriter.apply(new ArrayList<>(getEarlierAccesses()));
         List<Access> current = rewriter.apply(new ArrayList<>(getStatementAccesses()));
         truncateAccesses(0);
         earlier.forEach(this::addAccess);
@@ -204,10 +211,10 @@ final class TransactionTable {
         if (entry.end == null) {
             entry.write = write;
         } else {
-            rangeDeletions = appendTo(rangeDeletions, write);
+            rangeDeletions = append(rangeDeletions, write);
         }
         if (delta != null) {
-            deltas = appendTo(deltas, delta);
+            deltas = append(deltas, delta);
         }
         writes.add(write);
         encodedBytes += write.estimateEncodedBytes();
@@ -221,6 +228,24 @@ final class TransactionTable {
     /** Returns a view of all writes but the first {@code writeCount}. */
     List<Write> listWritesAfter(int writeCount) {
         return writes.subList(Math.min(writeCount, writes.size()), writes.size());
+    }
+
+    int getStatementStartWriteCount() {
+        return statementStartWriteCount;
+    }
+
+    boolean hasStatementWrites() {
+        return writes.size() > statementStartWriteCount;
+    }
+
+    /** Returns whether an earlier statement has written a key of {@code access}. */
+    boolean hasEarlierWrite(Access access) {
+        byte[] end = access.end();
+        if (end == null || statementStartWriteCount == 0) {
+            return findWrite(access.key(), statementStartWriteCount) != null;
+        }
+        return sortKeys().subSet(access.key(), end).stream()
+                .anyMatch(key -> findWrite(key, statementStartWriteCount) != null);
     }
 
     long getEncodedBytes() {
@@ -299,7 +324,7 @@ final class TransactionTable {
             TableEntry entry = write.entry();
             encodedBytes -= write.estimateEncodedBytes();
             if (write.delta() != null) {
-                discardedDeltas = appendTo(discardedDeltas, write);
+                discardedDeltas = append(discardedDeltas, write);
             }
             if (entry.end != null) {
                 rangeDeletions.removeLast();
@@ -326,6 +351,7 @@ final class TransactionTable {
         discardedDeltas = List.of();
         statementStartIndex = getAccesses().size();
         statementStartDeltaCount = deltas.size();
+        statementStartWriteCount = writes.size();
     }
 
     /** Forgets the current statement's accesses, since it is executed again and its results were discarded. */
@@ -378,13 +404,6 @@ final class TransactionTable {
             }
         }
         return write;
-    }
-
-    /** Most transactions need none of these lists, so an empty one is immutable and shared. */
-    private static <T> List<T> appendTo(List<T> list, T element) {
-        List<T> modifiable = list.isEmpty() ? new ArrayList<>(2) : list;
-        modifiable.add(element);
-        return modifiable;
     }
 
     private static Access mergeAccess(Access access, @Nullable Write previous) {

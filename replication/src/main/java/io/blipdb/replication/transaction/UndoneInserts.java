@@ -1,11 +1,14 @@
 package io.blipdb.replication.transaction;
 
+import static io.blipdb.replication.transaction.SharedLists.append;
+import static io.blipdb.replication.transaction.SharedLists.concat;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,34 +16,53 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The inserts that a rollback has undone, and the references to their parents. They need no locks any more. The client has
- * learned that their keys were absent and their parents present, which counts as a plain read.
+ * learned that their keys were absent and their parents present, which counts as a plain read. If that read is certified, it
+ * keeps the weakest lock that protects it, or else the wait of another writer would become a failure of this transaction.
  */
 final class UndoneInserts {
     /** The first reference to the parent {@code key}, by the statement that began with {@code writeCount} writes. */
     private record Reference(byte[] key, int writeCount) {}
 
-    private final List<Reference> references = new ArrayList<>();
-    private final List<byte[]> undoneKeys = new ArrayList<>();
+    private List<Reference> references = List.of();
+    private List<byte[]> undoneKeys = List.of();
 
     /** Those that the transaction may hold without a need. */
-    private final Set<Lock> unusedLocks = new LinkedHashSet<>();
+    private List<Lock> unusedLocks = List.of();
+
+    /** Those that it needs in their place. */
+    private List<Lock> absentKeyLocks = List.of();
 
     void recordReference(byte[] key, int statementStartWriteCount) {
-        references.add(new Reference(key, statementStartWriteCount));
+        references = append(references, new Reference(key, statementStartWriteCount));
     }
 
     /** Precedes the rollback of {@code writes}. */
     void recordRollback(List<Write> writes) {
         for (Write write : writes) {
             if (write.previous() == null && write.entry().isInserted) {
-                undoneKeys.add(write.entry().key);
+                undoneKeys = append(undoneKeys, write.entry().key);
             }
         }
     }
 
     /** Forgets the inserts that were undone so far, which keep their locks. */
     void clearInserts() {
-        undoneKeys.clear();
+        undoneKeys = List.of();
+    }
+
+    /** Follows ROLLBACK TO SAVEPOINT. A plain read is recorded as {@code readKind}, or not at all if that is null. */
+    void convertSavepoint(TransactionTable table, @Nullable AccessKind readKind) {
+        if (readKind != AccessKind.READ) {
+            convertInserts(table, readKind);
+            convertReferences(table, readKind);
+            return;
+        }
+        List<Lock> locks = concat(
+                absentKeyLocks, undoneKeys.stream().map(Lock::ofAbsentKey).toList());
+        if (LockSets.fitsRequest(locks)) {
+            absentKeyLocks = locks;
+            convertInserts(table, readKind);
+        }
     }
 
     /** Turns the undone inserts into reads of {@code readKind}, or into nothing if that is null. Returns their entries. */
@@ -54,23 +76,23 @@ final class UndoneInserts {
             TableEntry entry = table.getEntry(key);
             if (entry.write == null) {
                 entries.add(entry);
-                unusedLocks.add(Lock.ofInsert(key));
+                unusedLocks = append(unusedLocks, Lock.ofInsert(key));
                 // An implicit lock has this form, also after it was made explicit.
-                unusedLocks.add(Lock.ofKey(key, RowLockMode.EXCLUSIVE));
+                unusedLocks = append(unusedLocks, Lock.ofKey(key, RowLockMode.EXCLUSIVE));
             }
         }
-        undoneKeys.clear();
+        clearInserts();
         convertAccesses(table, entries, AccessKind.WRITE, readKind);
         return entries;
     }
 
     /** Like {@link #convertInserts}, for the references of the statements that a rollback has undone as a whole. */
-    void convertReferences(TransactionTable table, @Nullable AccessKind readKind) {
+    private void convertReferences(TransactionTable table, @Nullable AccessKind readKind) {
         Set<TableEntry> entries = new LinkedHashSet<>();
         while (!references.isEmpty() && references.getLast().writeCount() >= table.getWriteCount()) {
             byte[] key = references.removeLast().key();
             entries.add(table.getEntry(key));
-            unusedLocks.add(Lock.ofKey(key, RowLockMode.REFERENCE));
+            unusedLocks = append(unusedLocks, Lock.ofKey(key, RowLockMode.REFERENCE));
         }
         convertAccesses(table, entries, AccessKind.REFERENCE, readKind);
     }
@@ -89,14 +111,23 @@ final class UndoneInserts {
                 }));
     }
 
+    boolean hasUnusedLocks() {
+        return !unusedLocks.isEmpty();
+    }
+
+    List<Lock> takeAbsentKeyLocks() {
+        List<Lock> locks = absentKeyLocks;
+        absentKeyLocks = List.of();
+        return locks;
+    }
+
     /** Returns the locks of the converted accesses, except those that another access in {@code table} needs. */
     List<Lock> takeUnusedLocks(TransactionTable table) {
-        if (unusedLocks.isEmpty()) {
-            return List.of();
-        }
-        List<Lock> locks =
-                unusedLocks.stream().filter(lock -> !table.needsLock(lock)).toList();
-        unusedLocks.clear();
+        List<Lock> locks = unusedLocks.stream()
+                .distinct()
+                .filter(lock -> !table.needsLock(lock))
+                .toList();
+        unusedLocks = List.of();
         return locks;
     }
 }

@@ -2,13 +2,21 @@ package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockFlag;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.lock.UpdatePredictor;
 import io.blipdb.replication.metrics.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class UpdateLocks {
     private static final int MAX_TRACKED_READ_COUNT = 4;
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final TransactionServices services;
     private final ContentionTracker contention;
     private final UpdatePredictor predictor;
-    private final TransactionLocks locks;
+    private final TransactionData data;
     private final List<Access> contendedReads = new ArrayList<>(0);
 
     /** Below SERIALIZABLE a plain read locks nothing in InnoDB, so its lock must not hide a row or close a cycle. */
@@ -30,11 +39,11 @@ final class UpdateLocks {
 
     private boolean enabled;
 
-    UpdateLocks(TransactionServices services, TransactionLocks locks, boolean isPreemptible) {
-        this.services = services;
+    UpdateLocks(TransactionData data, boolean isPreemptible) {
+        this.services = data.getServices();
         this.contention = services.contention();
         this.predictor = services.predictor();
-        this.locks = locks;
+        this.data = data;
         this.isPreemptible = isPreemptible;
     }
 
@@ -99,18 +108,43 @@ final class UpdateLocks {
 
     /** A key that conflicts only a few times a second is not contended by itself, but can be through its statement. */
     private boolean isContended(byte[] key) {
-        return locks.isContendedQuery() || contention.isContended(key);
+        return data.getPolicy().kind() == StatementKind.CONTENDED_QUERY || contention.isContended(key);
     }
 
     private void lockKey(byte[] key, Access read) {
         try {
-            locks.acquireUpdateLock(key, read, isPreemptible);
+            acquireLock(key, read);
         } catch (RestartStatementException wait) {
             services.counters().increment(Counter.UPDATE_LOCK_WAITS);
             throw new RestartStatementException(wait.getReadyFuture().<@Nullable Void>handle((_, failure) -> {
                 enabled &= failure == null;
                 return null;
             }));
+        }
+    }
+
+    /**
+     * A transaction that has passed a queue, or asked before, takes none. The lock is the strongest that the write may need: with
+     * a weaker one, that write would wait for the writers of children, and they for it.
+     */
+    private void acquireLock(byte[] key, Access read) {
+        StatementRestarts restarts = data.getStatementLocks().getRestarts();
+        if (!restarts.isAllowed()) {
+            return;
+        }
+        LockOwner owner = data.getSettings().getLockOwner();
+        if (!owner.hasSentCommand()) {
+            Lock lock =
+                    Lock.ofKey(key, RowLockMode.PARENT).withFlag(isPreemptible ? LockFlag.PREEMPTIBLE : LockFlag.NONE);
+            long timeoutNanos = Math.min(MAX_WAIT_NANOS, data.getSettings().getLockWaitTimeoutNanos());
+            CompletableFuture<@Nullable Void> wait = services.locks()
+                    .acquireLocks(owner, List.of(lock), List.of(), LockPurpose.UPDATE_LOCK, timeoutNanos);
+            if (wait != null) {
+                throw new RestartStatementException(data.getSnapshot().recordBarrier(wait));
+            }
+        }
+        if (!restarts.isStarving() && data.getSnapshot().hasLaterConflict(read)) {
+            throw restarts.restartStaleStatement();
         }
     }
 }

@@ -214,6 +214,7 @@ class LockModelTest {
             case 9 -> increment.withEscrow(createEscrow(random.nextInt(8))).toWaitOnly();
             case 10, 11, 12 -> increment.withEscrow(createEscrow(transactionId));
             case 13 -> key.withFlag(LockFlag.INSERTED);
+            case 15 -> Lock.ofAbsentKey(key.key());
             case 14 -> key.withFlag(LockFlag.PREEMPTIBLE);
             default -> key.withMode(mode);
         };

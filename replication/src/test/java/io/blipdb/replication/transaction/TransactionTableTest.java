@@ -98,15 +98,15 @@ class TransactionTableTest {
 
     @Test
     void lockIsClaimedAgainUnlessItWasPromisedAndIsStrongEnough() {
-        var claims = new StatementClaims();
+        var claims = new PendingLocks();
         TableEntry promised = table.getEntry(createKey(1));
         TableEntry unpromised = table.getEntry(createKey(2));
         claims.addRead(promised, Lock.of(createAccess(SHARED, 1)));
-        claims.recordPromise();
-        claims.clear();
+        claims.acknowledgeReads();
+        claims = new PendingLocks();
         claims.addRead(unpromised, Lock.of(createAccess(EXCLUSIVE, 2)));
         assertThat(claims.isLocked(unpromised, WRITE)).isTrue();
-        claims.clear();
+        claims = new PendingLocks();
 
         assertThat(claims.isLocked(promised, SHARED)).isTrue();
         assertThat(claims.isLocked(promised, EXCLUSIVE)).isFalse();

@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.StatementControl;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
@@ -34,6 +35,9 @@ final class PlanPreconditions {
             ChildKeyspaces children = plan.findChildKeyspaces();
             if (!Objects.equals(control.getLockPolicy().children(), children)) {
                 control.updateLockPolicy(policy -> policy.withChildren(children));
+            }
+            if (control.getLockPolicy().kind().isAppend() && plan.getStatementKind(false) == StatementKind.WRITE) {
+                control.updateLockPolicy(policy -> policy.withKind(StatementKind.WRITE));
             }
         }
         if (transaction != null

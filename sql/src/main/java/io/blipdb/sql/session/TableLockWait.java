@@ -12,6 +12,7 @@ import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back one statement while another session's LOCK TABLES or schema change excludes it, for at most {@code lock_wait_timeout}. */
@@ -44,7 +45,9 @@ final class TableLockWait {
             }
             if (isExcluded(latestCatalog, use)) {
                 ExcludingLock lock = locks.findExcludingLock(latestCatalog, use);
-                if (lock != null) {
+                if (isReplay) {
+                    transaction.getStatementControl().releaseUnconfirmedLocks(List.of());
+                } else if (lock != null) {
                     lock.releaseUnconfirmedLocks(transaction);
                 }
                 if (lock != null && lock.mayWaitFor(transaction)) {
@@ -52,7 +55,6 @@ final class TableLockWait {
                             TransactionException.Reason.DEADLOCK,
                             "The transaction holds a row lock in the locked table " + use.table());
                 }
-                transaction.getStatementControl().releaseDefinitionLocks();
                 throw TableLocks.createWait();
             }
             // A pinned snapshot cannot move past the release. Row locks detect what the holder has changed.
@@ -74,10 +76,7 @@ final class TableLockWait {
             throw Failures.createNotPrimaryError();
         }
         if (isReplay) {
-            // A replay keeps the row locks of its transaction, which the holder of the table lock may be waiting for.
-            throw new TransactionException(
-                    TransactionException.Reason.DEADLOCK,
-                    "Table " + use.table() + " was locked during the transaction");
+            releaseReplayLocks(catalog, use);
         }
         if (stopwatch == null) {
             stopwatch = Stopwatch.createStarted();
@@ -86,6 +85,20 @@ final class TableLockWait {
             throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
         }
         return true;
+    }
+
+    /**
+     * A replay keeps the row locks of its transaction, which the holder of a table lock may need. That holder has waited for all
+     * of them but the weak ones that it overtook, so the replay gives those up.
+     */
+    private void releaseReplayLocks(Catalog catalog, TableUse use) {
+        Transaction transaction = session.getState().getTransaction().findTransaction();
+        if (transaction != null
+                && !transaction.getLockOwnership().tryReleaseWeakLocks(TableLocks.listLockedKeyspaceIds(catalog))) {
+            throw new TransactionException(
+                    TransactionException.Reason.DEADLOCK,
+                    "Table " + use.table() + " was locked during the transaction");
+        }
     }
 
     /** As in MySQL, a plain read at REPEATABLE READ uses the snapshot of an earlier statement even after a wait. */

@@ -53,6 +53,21 @@ class HotCounterTest {
         assertRemaining("0");
     }
 
+    /** The sale has made the plain reads of its transaction certified. */
+    @Test
+    void insertThatWasUndoneAfterASaleExcludesOnlyInserts() {
+        String insert = "INSERT INTO d.stock VALUES (5, 0)";
+        cluster.executeScript(first, "ROLLBACK; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN");
+        cluster.executeScript(first, formatSale(1) + "; SAVEPOINT s; " + insert + "; ROLLBACK TO s");
+
+        assertThat(cluster.tryStatement(second, "SELECT id FROM d.stock WHERE id > 2 FOR UPDATE NOWAIT"))
+                .isZero();
+        CompletableFuture<Response> otherInsert = cluster.startStatement(second, insert);
+        assertThat(otherInsert).isNotDone();
+        cluster.executeStatement(first, "COMMIT");
+        assertThat(cluster.awaitResult(otherInsert).errorNumber()).isZero();
+    }
+
     @Test
     void secondSaleOfATransactionCountsItsFirst() {
         cluster.executeScript(second, formatSale(1));

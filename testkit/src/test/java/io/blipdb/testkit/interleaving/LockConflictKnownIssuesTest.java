@@ -46,18 +46,9 @@ class LockConflictKnownIssuesTest {
                 cluster.startStatement(second, insert.formatted(10))));
     }
 
-    @Test
-    @ExpectedFailure(issue = "savepoint_rollback_keeps_insert_locks", message = "the errors.*3572")
-    void lockingReadPassesAnInsertThatASerializableTransactionHasUndone() {
-        cluster.executeScript(first, "BEGIN; SAVEPOINT s; INSERT INTO ticket VALUES (2, 20, 0); ROLLBACK TO s");
-
-        assertNoErrors(List.of(cluster.startStatement(second, "SELECT id FROM ticket FOR UPDATE NOWAIT")));
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {"DELETE FROM event WHERE id = 5", "SAVEPOINT s; INSERT INTO event VALUES (5, 0); ROLLBACK TO s"})
-    @ExpectedFailure(issue = "global_read_lock_fails_writer_without_locks", message = "the errors.*1213")
     void transactionWithoutLocksWaitsForTheGlobalReadLock(String statements) {
         cluster.executeScript(first, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + statements);
         cluster.executeStatement(second, "FLUSH TABLES WITH READ LOCK");

@@ -125,6 +125,7 @@ class StatementRoundsTest {
     @Test
     void laterStatementThatDependsOnTheLatestCommitsHasABarrier() {
         assertRounds("""
+                0 0 0 SET TRANSACTION ISOLATION LEVEL REPEATABLE READ
                 0 0 0 BEGIN
                 0 1 0 SELECT * FROM bookings WHERE id = 2 FOR UPDATE
                 1 0 0 UPDATE bookings SET status = (SELECT COUNT(*) FROM events) WHERE id = 2

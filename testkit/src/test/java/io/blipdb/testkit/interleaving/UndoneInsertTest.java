@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An insert that a rollback has undone keeps no lock, unless what it has told its client is certified. */
+/** An insert that a rollback has undone keeps no lock, except against the writes that would fail its certified reads. */
 @Timeout(300)
 class UndoneInsertTest {
     @AutoClose
@@ -44,6 +44,9 @@ class UndoneInsertTest {
             READ-COMMITTED  | INSERT INTO ticket VALUES (3, 10, 5)
             REPEATABLE-READ | INSERT INTO ticket VALUES (2, 20, 5)
             REPEATABLE-READ | SELECT * FROM ticket FOR UPDATE NOWAIT
+            SERIALIZABLE    | SELECT * FROM ticket FOR UPDATE NOWAIT
+            SERIALIZABLE    | SELECT * FROM ticket WHERE buyer = 5 FOR SHARE
+            SERIALIZABLE    | UPDATE ticket SET buyer = 1 WHERE id < 9
             """)
     void rollbackToASavepointReleasesTheLocksOfAnInsert(String level, String sql) {
         cluster.executeScript(
@@ -71,6 +74,35 @@ class UndoneInsertTest {
 
         assertThat(cluster.awaitResult(write).errorNumber()).isZero();
         cluster.executeScript(second, "COMMIT");
+    }
+
+    /** The reader's own lock on the range does not let it insert the key. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM ticket FOR UPDATE", "COMMIT"})
+    void insertOfAnUndoneKeyWaitsForASerializableTransaction(String earlierSql) {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = 'SERIALIZABLE'; BEGIN; INSERT INTO event VALUES (30); " + UNDONE_INSERT);
+        cluster.executeStatement(second, earlierSql);
+        CompletableFuture<Response> insert = cluster.startStatement(second, "INSERT INTO ticket VALUES (3, 10, 5)");
+        assertThat(insert).isNotDone();
+
+        assertThat(cluster.tryStatement(first, "COMMIT")).isZero();
+
+        assertThat(cluster.awaitResult(insert).errorNumber()).isZero();
+    }
+
+    @Test
+    void replayDoesNotWaitForTheReaderOfAnUndoneKey() {
+        cluster.executeScript(
+                first,
+                "SET transaction_isolation = 'SERIALIZABLE'; BEGIN; SELECT MIN(id) FROM event WHERE id % 10 = 1; "
+                        + UNDONE_INSERT + "; INSERT INTO event VALUES (40)");
+        cluster.executeScript(
+                second, "INSERT INTO event VALUES (30); COMMIT; BEGIN; SELECT * FROM ticket FOR UPDATE NOWAIT");
+
+        assertThat(cluster.startStatement(first, "COMMIT"))
+                .isCompletedWithValueMatching(response -> response.errorNumber() == 0);
     }
 
     @Test

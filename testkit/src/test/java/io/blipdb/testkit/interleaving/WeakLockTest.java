@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The locks that a statement sends but does not await. The writer's node is cut off where it must miss a lock. */
@@ -212,6 +213,32 @@ class WeakLockTest {
         assertThat(cluster.tryStatement(other, LOCK_BOOKINGS + " NOWAIT")).isZero();
         assertThat(cluster.tryStatement(other, "DELETE FROM event WHERE id = 1"))
                 .isZero();
+    }
+
+    /** The table lock overtakes the weak request, so it has not waited for the writer. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            LOCK TABLES booking READ    | SELECT id FROM seat WHERE id = 1 FOR UPDATE
+            LOCK TABLES booking WRITE   | SELECT id FROM seat WHERE id = 1 FOR UPDATE
+            FLUSH TABLES WITH READ LOCK | SELECT id FROM seat WHERE id = 1
+            """)
+    void commitWaitsForAMissedTableLock(String tableLock, String firstSql) {
+        cluster.executeScript(writer, "BEGIN; " + firstSql);
+        Runnable repair = cluster.isolateNode(WRITER_NODE_ID);
+        executeAtOnce(INSERT);
+        cluster.executeStatement(other, "COMMIT");
+        CompletableFuture<Response> lock = cluster.submitUntilCatalogChanges(other, 1, tableLock);
+        repair.run();
+        assertThat(cluster.awaitResult(lock).errorNumber()).isZero();
+        CompletableFuture<Response> commit = cluster.startStatement(writer, "COMMIT");
+        assertThat(commit).isNotDone();
+        assertThat(listKeys("SELECT id FROM booking WHERE event_id = 1 FOR SHARE"))
+                .isEmpty();
+
+        cluster.executeStatement(other, "UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(commit).errorNumber()).isZero();
+        assertThat(listKeys(LOCK_BOOKINGS)).hasSize(1);
     }
 
     @Test

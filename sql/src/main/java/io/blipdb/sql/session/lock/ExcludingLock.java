@@ -4,6 +4,7 @@ import io.blipdb.replication.RowKey;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,9 @@ public record ExcludingLock(RowKey catalogKey, @Nullable Table ownedTable) {
 
     /** Releases what the waiting statement of {@code transaction} was granted, since the holder may need it. */
     public void releaseUnconfirmedLocks(Transaction transaction) {
-        if (ownedTable != null) {
-            transaction.getStatementControl().releaseUnconfirmedLocks(ownedTable.listKeyspaceIds());
-        }
+        transaction
+                .getStatementControl()
+                .releaseUnconfirmedLocks(ownedTable == null ? List.of() : ownedTable.listKeyspaceIds());
     }
 
     /** Returns whether the holder may wait for a lock of {@code transaction}. Deadlock detection cannot see that cycle. */

@@ -277,6 +277,18 @@ public final class TableLocks {
                 .orElse(null);
     }
 
+    /** Returns the keyspaces of the tables that any session or pending change has locked. */
+    public static Set<Integer> listLockedKeyspaceIds(Catalog catalog) {
+        boolean locksAllTables = !catalog.getTableLocks(ALL_TABLES).isEmpty();
+        return catalog.getTables().stream()
+                .filter(table -> locksAllTables
+                        || !catalog.getTableLocks(table.getQualifiedName()).isEmpty()
+                        || (table.getPendingChange() != null
+                                && table.getPendingChange().tableLock() != null))
+                .flatMap(table -> table.listKeyspaceIds().stream())
+                .collect(toImmutableSet());
+    }
+
     /** Returns whether another session excludes one of {@code uses} at the snapshot of {@code transaction}. */
     public boolean isExcludedAt(Transaction transaction, List<TableUse> uses) {
         Catalog catalog = catalogs.cache().getCatalog(transaction);

@@ -19,8 +19,6 @@ import io.blipdb.sql.metadata.SystemTables;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.parser.tree.WriteStatement;
-import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.routine.CompiledProgram;
 import io.blipdb.sql.routine.ProgramEffects;
@@ -56,9 +54,6 @@ final class SessionPlanningContext implements PlanningContext {
     private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
     private final Map<String, SqlType> assignedTypesByVariable = new HashMap<>();
-
-    /** The references to tables without FOR UPDATE, including the target of an UPDATE or DELETE. */
-    private int readTableCount;
 
     private boolean hasLockingRead;
     private boolean hasSkippingRead;
@@ -125,19 +120,11 @@ final class SessionPlanningContext implements PlanningContext {
         return programEffects != null;
     }
 
-    /** See {@link Plan#needsLatestCommits}. IGNORE answers a missing parent with a warning. */
+    /** See {@link Plan#needsLatestCommits}. */
     boolean needsLatestCommits(Statement syntax) {
         return hasSkippingRead
                 || syntax instanceof Statement.ResumeCall
-                || (programEffects != null && programEffects.needsLatestCommits())
-                || switch (syntax) {
-                    case WriteStatement.Insert insert ->
-                        insert.duplicateHandling() == DuplicateHandling.IGNORE || readTableCount > 0;
-                    case WriteStatement.Update update -> update.ignore() || readTableCount > 1;
-                    case WriteStatement.Delete delete -> delete.ignore() || readTableCount > 1;
-                    case WriteStatement.LoadData _ -> true;
-                    default -> false;
-                };
+                || (programEffects != null && programEffects.needsLatestCommits());
     }
 
     List<byte[]> getDescriptorKeys() {
@@ -288,7 +275,6 @@ final class SessionPlanningContext implements PlanningContext {
         tableNames.add(table);
         if (getCatalog().findTemporaryTable(table) == null) {
             tableUses.add(new TableUse(table, exclusive));
-            readTableCount += exclusive ? 0 : 1;
         }
     }
 }

@@ -1,0 +1,446 @@
+package io.blipdb.replication.transaction;
+
+import static io.blipdb.replication.transaction.SharedLists.append;
+import static io.blipdb.replication.transaction.SharedLists.concat;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.RowLockMode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the locks of each execution of one statement by its {@link LockPlan}, and validates them. Usually at most one of the steps
+ * waits: the request, or else the barrier.
+ */
+final class LockAcquisition {
+    /** One wait covers all earlier inserts into what a statement has read. The limit keeps later ones from starving it. */
+    private static final int MAX_INSERT_WAIT_COUNT = 2;
+
+    /** A statement that has met this many changes of its definitions locks them. */
+    private static final int MAX_OUTDATED_DEFINITION_COUNT = 2;
+
+    /** In the usual order. A step may choose another successor, such as one of the restarts. */
+    private enum Step {
+        AWAIT_WRITERS,
+        REQUEST_LOCKS,
+        REQUEST_OPTIONAL_LOCKS,
+        RESERVE_DELTA,
+        LOCK_IMPLICITLY,
+        LOCK_DEFERRED_PARENTS,
+        AWAIT_BARRIER,
+        AWAIT_LATER_WRITERS,
+        VALIDATE,
+        COMPLETE,
+        RESTART,
+        RESTART_ON_LATEST_SNAPSHOT,
+        RESTART_AS_STALE;
+
+        private static final List<Step> CONSTANTS = List.of(values());
+    }
+
+    private final TransactionData data;
+    private final StatementLocks statement;
+    private final StatementRestarts restarts;
+    private final TransactionSettings settings;
+    private final LockManager manager;
+    private final LockOwner owner;
+
+    /**
+     * The locks that discarded executions have requested and no earlier statement holds. The next request replaces them, since
+     * the statement would otherwise lock out of key order.
+     */
+    private List<Lock> unconfirmedLocks = List.of();
+
+    /** The shared locks that the statement has requested on its catalog records. */
+    private List<Lock> definitionLocks = List.of();
+
+    private int outdatedDefinitionCount;
+    private int insertWaitCount;
+    private boolean hasAwaitedParents;
+    private boolean hasAwaitedHolders;
+    private boolean followsLogRound;
+
+    // Of the current execution.
+    private PendingLocks pending;
+    private Step step = Step.AWAIT_WRITERS;
+    private @Nullable LockPlan plan;
+    private List<Lock> optionalInserts = List.of();
+    private List<Lock> weakLocks = List.of();
+    private List<Lock> deferredParents = List.of();
+    private boolean acknowledgesReads;
+    private boolean isExecuting;
+
+    LockAcquisition(TransactionData data, StatementLocks statement) {
+        this.data = data;
+        this.statement = statement;
+        this.restarts = statement.getRestarts();
+        this.settings = data.getSettings();
+        this.manager = data.getServices().locks();
+        this.owner = settings.getLockOwner();
+        this.pending = statement.getPending();
+    }
+
+    /** With {@code executes}, the execution continues afterwards, so a wait restarts it or blocks the thread. */
+    CompletableFuture<@Nullable Void> start(boolean executes) {
+        pending = statement.getPending();
+        step = Step.AWAIT_WRITERS;
+        weakLocks = List.of();
+        deferredParents = List.of();
+        isExecuting = executes;
+        return continueAfter(statement.hasOutdatedDefinition() ? restartOnLatestDefinitions() : null);
+    }
+
+    boolean followsLogRound() {
+        return followsLogRound;
+    }
+
+    void releaseDefinitionLocks() {
+        if (!definitionLocks.isEmpty()) {
+            var _ = manager.releaseLocks(owner, definitionLocks);
+            definitionLocks = List.of();
+        }
+    }
+
+    /** Runs the remaining steps after {@code firstWait}. Each step returns its own wait, or null. */
+    private CompletableFuture<@Nullable Void> continueAfter(@Nullable CompletableFuture<@Nullable Void> firstWait) {
+        CompletableFuture<@Nullable Void> wait = firstWait;
+        while (wait == null || isExecuting) {
+            if (wait != null) {
+                restarts.awaitOrRestart(wait);
+            }
+            Step current = step;
+            step = Step.CONSTANTS.get((current.ordinal() + 1) % Step.CONSTANTS.size());
+            switch (current) {
+                case AWAIT_WRITERS -> wait = awaitWriters(restarts.hasBarrier());
+                case REQUEST_LOCKS -> wait = requestLocks();
+                case REQUEST_OPTIONAL_LOCKS -> wait = requestOptionalLocks();
+                case RESERVE_DELTA -> {
+                    if (pending.reservation != null) {
+                        return data.getReservations()
+                                .reserveDelta(pending.reservation, restarts::restartStaleStatement, this::resume);
+                    }
+                    wait = null;
+                }
+                case LOCK_IMPLICITLY -> wait = lockImplicitly(requireNonNull(plan));
+                case LOCK_DEFERRED_PARENTS -> wait = lockDeferredParents();
+                case AWAIT_BARRIER ->
+                    wait = needsBarrier()
+                            ? restarts.recordBarrier(data.getSnapshot().requestBarrier())
+                            : null;
+                case AWAIT_LATER_WRITERS -> wait = awaitWriters(true);
+                case VALIDATE -> {
+                    return validateLocks(requireNonNull(plan));
+                }
+                case COMPLETE -> {
+                    return completeAcquisition();
+                }
+                case RESTART -> throw new RestartStatementException(ReplicatedTransaction.COMPLETED);
+                case RESTART_ON_LATEST_SNAPSHOT -> throw data.restartOnLatestSnapshot();
+                case RESTART_AS_STALE -> throw restarts.restartStaleStatement();
+            }
+        }
+        return data.getSnapshot().continueAfter(wait, this::resume);
+    }
+
+    private CompletableFuture<@Nullable Void> resume() {
+        return continueAfter(null);
+    }
+
+    /**
+     * Waits for the writers of what the statement has read without a lock, and then restarts it. Unless {@code isFinal}, this
+     * node's lock table may be outdated, so the gaps stay pending.
+     */
+    private @Nullable CompletableFuture<@Nullable Void> awaitWriters(boolean isFinal) {
+        List<Lock> parentWaits = hasAwaitedParents || !restarts.isAllowed() ? List.of() : listParentWaits();
+        if (!parentWaits.isEmpty()) {
+            // One wait covers all earlier locks, and further ones could starve the statement.
+            hasAwaitedParents = true;
+            step = Step.RESTART;
+            // Without reference locks, later parent locks could reject each commit of a single statement.
+            List<Lock> references =
+                    isSingleStatement() ? LockPlanner.addReferences(List.of(), pending, settings) : List.of();
+            return replaceLocks(LockSets.takeRequest(concat(parentWaits, references)), List.of(), LockPurpose.PROGRESS);
+        }
+        if (pending.gaps.isEmpty() && pending.immediateGaps.isEmpty()) {
+            return null;
+        }
+        List<Lock> inserts = restarts.isAllowed() && insertWaitCount < MAX_INSERT_WAIT_COUNT
+                ? manager.listInsertLocks(owner, pending.gaps)
+                : List.of();
+        if (isFinal) {
+            if (!manager.listInsertLocks(owner, pending.immediateGaps).isEmpty()) {
+                throw statement.getImmediateLocks().refuseLockedRow();
+            }
+            pending.gaps = List.of();
+            pending.immediateGaps = List.of();
+        }
+        if (inserts.isEmpty()) {
+            return null;
+        }
+        insertWaitCount++;
+        step = Step.RESTART_ON_LATEST_SNAPSHOT;
+        return replaceLocks(
+                LockSets.takeRequest(Lists.transform(inserts, Lock::toWaitOnly)), List.of(), LockPurpose.PROGRESS);
+    }
+
+    private List<Lock> listParentWaits() {
+        List<Lock> waits = List.of();
+        for (int index = 0; index < pending.references.size(); index++) {
+            Lock parent = pending.references.get(index);
+            // Only an exclusive lock conflicts with both a shared lock and an increment.
+            if (manager.hasConflictingHolder(owner, parent.withMode(RowLockMode.SHARED))
+                    && manager.hasConflictingHolder(owner, parent.withMode(RowLockMode.INCREMENT))) {
+                waits = append(waits, parent.toWaitOnly());
+            }
+        }
+        return pending.absentParents.isEmpty()
+                ? waits
+                : concat(
+                        waits,
+                        Lists.transform(manager.listInsertLocks(owner, pending.absentParents), Lock::toWaitOnly));
+    }
+
+    private @Nullable CompletableFuture<@Nullable Void> requestLocks() {
+        while (!pending.immediateLocks.isEmpty()) {
+            statement.getImmediateLocks().acquireRequiredLocks();
+        }
+        LockPolicy policy = settings.getPolicy();
+        List<Lock> plainReads = statement.locksPlainReads()
+                ? LockSets.toLocks(LockSets.omitCounterReads(StatementValidation.listPlainReads(data), pending.writes))
+                : null;
+        LockPlan newPlan = LockPlanner.planLocks(pending, policy, plainReads, settings);
+        plan = newPlan;
+        optionalInserts = newPlan.optionalInserts();
+        acknowledgesReads = newPlan.excludes() && pending.hasReads();
+        if (!newPlan.excludes() && !isSingleStatement() && policy.children() != null) {
+            data.getParentLocks().recordImplicitLocks(concat(pending.readKeys, pending.readRanges));
+        }
+        if (newPlan.request().isEmpty() || tryOmitWait(newPlan)) {
+            return null;
+        }
+        if (!newPlan.excludes() || newPlan.omitsHeldLocks()) {
+            return acquireLocks(newPlan.request(), newPlan.neededLocks(), List.of(), newPlan.purpose());
+        }
+        return replaceLocks(newPlan.request(), newPlan.neededLocks(), LockPurpose.EXCLUSION);
+    }
+
+    /** A statement that needs a round anyway awaits its weak locks. A replay leaves their holders to the commit. */
+    private boolean tryOmitWait(LockPlan newPlan) {
+        List<Lock> claims = newPlan.claims();
+        boolean isReplay = settings.getPolicy().isReplay();
+        List<Lock> locks = claims == null || isExecuting || !unconfirmedLocks.isEmpty() || (!isReplay && needsBarrier())
+                ? null
+                : manager.findWeakLocks(owner, claims, newPlan.request(), isReplay);
+        if (locks == null) {
+            return false;
+        }
+        weakLocks = locks;
+        // A read of a row whose insert lock is still weak does not exclude yet.
+        acknowledgesReads = acknowledgesReads
+                && manager.listNewLocks(owner, pending.readKeys).isEmpty();
+        return true;
+    }
+
+    private @Nullable CompletableFuture<@Nullable Void> requestOptionalLocks() {
+        if (optionalInserts.isEmpty()) {
+            return null;
+        }
+        List<Lock> chunk = optionalInserts.subList(0, LockSets.countFittingLocks(optionalInserts));
+        List<Lock> locks = manager.listNewLocks(owner, chunk);
+        if (chunk.isEmpty() || (!locks.isEmpty() && !settings.hasRoom(locks))) {
+            return null;
+        }
+        optionalInserts = optionalInserts.subList(chunk.size(), optionalInserts.size());
+        step = Step.REQUEST_OPTIONAL_LOCKS;
+        return acquireLocks(LockSets.coverLocks(locks), locks, List.of(), LockPurpose.EXCLUSION);
+    }
+
+    private @Nullable CompletableFuture<@Nullable Void> lockImplicitly(LockPlan currentPlan) {
+        List<Lock> keys = currentPlan.implicitKeys();
+        List<Lock> ranges = currentPlan.implicitRanges();
+        List<Lock> entries = currentPlan.implicitEntries();
+        if (keys.isEmpty() && ranges.isEmpty() && entries.isEmpty()) {
+            return null;
+        }
+        // An autocommit query only waits for the holders. Its snapshot is current.
+        boolean keepsLocks = !isSingleStatement() || isExecuting || data.getWriteCount() > 0;
+        boolean isContended = keepsLocks && (isContended(keys) || isContended(ranges));
+        boolean isFree = (!keepsLocks && hasAwaitedHolders)
+                || manager.tryLockImplicitly(owner, keys, concat(ranges, entries), keepsLocks && !isContended);
+        if (isFree && !isContended) {
+            step = keepsLocks ? step : Step.COMPLETE;
+            return null;
+        }
+        List<Lock> locks = LockSets.coverLocks(concat(concat(keys, ranges), manager.listBlocked(owner, entries)));
+        boolean locksReads = currentPlan.excludes() || statement.locksPlainReads();
+        if (isFree || !isSingleStatement() || hasAwaitedHolders || locksReads || isExecuting || !restarts.isAllowed()) {
+            List<Lock> request = locks.isEmpty() ? locks : LockPlanner.addReferences(locks, pending, settings);
+            return acquireLocks(request, keys, List.of(), LockPurpose.PROGRESS);
+        }
+        // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
+        hasAwaitedHolders = true;
+        followsLogRound = !locks.isEmpty() && !owner.hasSentCommand();
+        step = Step.RESTART_ON_LATEST_SNAPSHOT;
+        return acquireLocks(locks, keys, List.of(), LockPurpose.INSTANT);
+    }
+
+    /** They follow the exclusive locks, whose holder passes the writers of children that wait for it. */
+    private @Nullable CompletableFuture<@Nullable Void> lockDeferredParents() {
+        ParentLocks parents = data.findParentLocks();
+        deferredParents = parents == null ? List.of() : parents.listRequiredLocks();
+        return acquireLocks(deferredParents, List.of(), List.of(), LockPurpose.EXCLUSION);
+    }
+
+    /**
+     * "No row" and "no parent" may end a transaction without a certification, and a write reads its sources at their latest
+     * versions. A parent that exists is left to its weak lock.
+     */
+    private boolean needsBarrier() {
+        if (restarts.hasBarrier()) {
+            return false;
+        }
+        for (int index = 0; index < pending.currentReads.size(); index++) {
+            if (pending.currentReads.get(index).kind() != AccessKind.REFERENCE) {
+                return true;
+            }
+        }
+        return data.getSnapshot().needsBarrier()
+                || !data.getTable().hasStatementWrites()
+                || !pending.absentParents.isEmpty()
+                || (pending.hasCurrentPlainReads
+                        && !StatementValidation.listPlainReads(data).isEmpty());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private CompletableFuture<@Nullable Void> validateLocks(LockPlan currentPlan) {
+        if (data.getSnapshot().isUnverified() && (pending.skipsLockedRows || isExecuting)) {
+            throw data.restartOnLatestSnapshot();
+        }
+        CompletableFuture<Boolean> check =
+                StatementValidation.checkCurrent(data, currentPlan, acknowledgesReads, deferredParents);
+        return check == TransactionSnapshot.CURRENT
+                ? completeAcquisition()
+                : check.<@Nullable Void>thenCompose(isCurrent -> {
+                    step = isCurrent ? Step.COMPLETE : Step.RESTART_AS_STALE;
+                    return continueAfter(
+                            !isCurrent && statement.hasOutdatedDefinition() ? restartOnLatestDefinitions() : null);
+                });
+    }
+
+    /**
+     * The restart may become a replay, which would keep the unconfirmed locks in the former keyspaces. A statement that further
+     * changes could starve locks its definitions instead.
+     */
+    private @Nullable CompletableFuture<@Nullable Void> restartOnLatestDefinitions() {
+        List<Lock> releasedLocks = unconfirmedLocks;
+        unconfirmedLocks = List.of();
+        outdatedDefinitionCount++;
+        step = Step.RESTART_AS_STALE;
+        if (restarts.isAllowed()
+                && (pending.rowCount > StatementLocks.LARGE_ROW_COUNT
+                        || outdatedDefinitionCount >= MAX_OUTDATED_DEFINITION_COUNT)) {
+            definitionLocks = LockSets.coverLocks(LockSets.toLocks(pending.definitionReads));
+            return acquireLocks(definitionLocks, List.of(), releasedLocks, LockPurpose.PROGRESS);
+        }
+        return releasedLocks.isEmpty() ? null : manager.releaseLocks(owner, releasedLocks);
+    }
+
+    private CompletableFuture<@Nullable Void> completeAcquisition() {
+        data.checkReservations();
+        if (!isExecuting) {
+            statement.releaseSkippedRows();
+        }
+        unconfirmedLocks = List.of();
+        if (acknowledgesReads) {
+            pending.acknowledgeReads();
+        }
+        if (!weakLocks.isEmpty()) {
+            manager.requestWeakLocks(owner, weakLocks, requireNonNull(plan).purpose());
+        }
+        ParentLocks parents = data.findParentLocks();
+        if (parents != null) {
+            parents.removeRequiredLocks();
+        }
+        statement.endExecution();
+        return ReplicatedTransaction.COMPLETED;
+    }
+
+    /** Acquires {@code locks} instead of the unconfirmed ones, which an unfinished execution may yet need. */
+    private @Nullable CompletableFuture<@Nullable Void> replaceLocks(
+            List<Lock> locks, List<Lock> keys, LockPurpose purpose) {
+        List<Lock> heldLocks = unconfirmedLocks.isEmpty()
+                ? unconfirmedLocks
+                : unconfirmedLocks.stream().filter(settings::isHeld).toList();
+        unconfirmedLocks =
+                purpose == LockPurpose.EXCLUSION ? concat(heldLocks, manager.listNewLocks(owner, locks)) : heldLocks;
+        return acquireLocks(locks, keys, isExecuting ? List.of() : heldLocks, purpose);
+    }
+
+    /** Returns null if the transaction holds {@code locks}. See {@link LockManager#acquireLocks} for the other lists. */
+    private @Nullable CompletableFuture<@Nullable Void> acquireLocks(
+            List<Lock> locks, List<Lock> keys, List<Lock> releasedLocks, LockPurpose purpose) {
+        if (locks.isEmpty()) {
+            return null;
+        }
+        long timeoutNanos = settings.getLockWaitTimeoutNanos();
+        if (settings.getPolicy().kind() == StatementKind.BACKGROUND) {
+            // A batch waits only while it holds nothing, so it is in no cycle that could fail a client.
+            if (timeoutNanos == 0 || !manager.listHeldLocks(owner).isEmpty()) {
+                return acquireWithoutQueueing(locks);
+            }
+            if (locks.size() > 1) {
+                List<Lock> awaited =
+                        manager.listBlocked(owner, locks).stream().limit(1).toList();
+                CompletableFuture<@Nullable Void> wait = acquireLocks(awaited, keys, List.of(), purpose);
+                return wait == null
+                        ? acquireWithoutQueueing(locks)
+                        : data.getSnapshot().continueAfter(wait, () -> acquireWithoutQueueing(locks));
+            }
+        }
+        CompletableFuture<@Nullable Void> wait =
+                manager.acquireLocks(owner, locks, keys, releasedLocks, purpose, timeoutNanos);
+        return wait == null ? null : restarts.recordBarrier(wait);
+    }
+
+    /** A request that queues holds its earlier locks until its timeout is known, and a client could close a cycle. */
+    private CompletableFuture<@Nullable Void> acquireWithoutQueueing(List<Lock> locks) {
+        CompletableFuture<@Nullable Void> answer =
+                manager.requestAvailableLocks(owner, locks, locks.size(), Long.MAX_VALUE);
+        return data.getSnapshot().continueAfter(restarts.recordBarrier(answer), () -> {
+            if (!manager.listDenied(owner, locks, locks.size()).isEmpty()) {
+                throw new TransactionException(Reason.LOCK_NOT_AVAILABLE, "A row of the batch is locked");
+            }
+            return ReplicatedTransaction.COMPLETED;
+        });
+    }
+
+    private boolean isContended(List<Lock> locks) {
+        for (int index = 0; index < locks.size(); index++) {
+            Lock lock = locks.get(index);
+            if (lock.mode() != RowLockMode.INCREMENT
+                    && data.getServices()
+                            .contention()
+                            .isContended(lock.toAccess().getContentionKey())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSingleStatement() {
+        return settings.getPolicy().kind().isSingleStatement();
+    }
+}

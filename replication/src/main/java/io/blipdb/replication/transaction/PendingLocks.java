@@ -1,0 +1,178 @@
+package io.blipdb.replication.transaction;
+
+import static io.blipdb.replication.transaction.SharedLists.append;
+import static java.util.stream.Collectors.toCollection;
+
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.RowLockMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The locks that one execution of a statement needs and does not have yet, and the accesses that it has to validate. */
+final class PendingLocks {
+    /** The locking reads that are acquired together. Their entries refer to it, so a grant marks all of them at once. */
+    static final class Request {
+        /** Whether the locks exclude across nodes until the transaction ends, and their rows were unchanged at the grant. */
+        private boolean isAcknowledged;
+    }
+
+    // Most of these lists stay empty, and are then immutable and shared.
+
+    List<Lock> readKeys = List.of();
+
+    /** Includes the table locks. */
+    List<Lock> readRanges = List.of();
+
+    /** Of rows and unique keys. */
+    List<Lock> writtenKeys = List.of();
+
+    /** Of non-unique indexes. They take no implicit lock, because their rows do. */
+    List<Lock> writtenEntries = List.of();
+
+    /** The foreign key parents to which no earlier statement has referred. */
+    List<Lock> references = List.of();
+
+    /** The parents that do not exist. They only wait for an uncommitted insert. */
+    List<Lock> absentParents = List.of();
+
+    /** The absent keys and ranges that locking reads do not lock. They wait for the uncommitted inserts there. */
+    List<Lock> gaps = List.of();
+
+    /** Like {@link #gaps}, for NOWAIT reads. */
+    List<Lock> immediateGaps = List.of();
+
+    /** The keys and ranges of NOWAIT reads. */
+    List<Lock> immediateLocks = List.of();
+
+    /** The accesses of {@link #writtenKeys}, whose columns decide about a conflict with a reference. */
+    List<Access> writes = List.of();
+
+    /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
+    List<Access> currentReads = List.of();
+
+    /** What locking reads have examined without certification; see {@link ExaminedRows}. */
+    List<Access> examinedReads = List.of();
+
+    /** The catalog records that define the keys of the other locks. Alone they need no validation. */
+    List<Access> definitionReads = List.of();
+
+    /** A statement has at most one delta. */
+    CounterReservations.@Nullable Claim reservation;
+
+    /** The rows that the execution has scanned or locked for a read. */
+    long rowCount;
+
+    /** Whether the statement's certified plain reads count as {@link #currentReads}. */
+    boolean hasCurrentPlainReads;
+
+    /** Whether the execution has read with SKIP LOCKED, whose result no validation covers. */
+    boolean skipsLockedRows;
+
+    boolean locksTables;
+
+    /** Whether a rollback may have undone an insert whose lock is pending. */
+    boolean hasUndoneWrites;
+
+    /** Whether the execution has gone on to acquire its locks, so that a failure has shown nothing to the client. */
+    boolean isAcquiring;
+
+    private @Nullable Request request;
+
+    /** Returns whether the lock for an access of {@code kind} to {@code entry} is held or already pending. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isLocked(TableEntry entry, AccessKind kind) {
+        Request lockRequest = entry.findLockRequest(kind);
+        return lockRequest != null && (lockRequest == request || lockRequest.isAcknowledged);
+    }
+
+    void addRead(Lock lock) {
+        if (lock.end() == null) {
+            readKeys = append(readKeys, lock);
+            rowCount++;
+        } else {
+            readRanges = append(readRanges, lock);
+        }
+    }
+
+    void addRead(TableEntry entry, Lock lock) {
+        addRead(lock);
+        if (request == null) {
+            request = new Request();
+        }
+        entry.lockRequest = request;
+        entry.isLockExclusive = lock.mode() != RowLockMode.SHARED;
+    }
+
+    /** Beyond {@code maxCount} keys, certification alone protects a write. */
+    void addWrite(Access write, Lock lock, int maxCount) {
+        writes = appendIfRoom(writes, write);
+        if (writtenKeys.size() < maxCount) {
+            writtenKeys = append(writtenKeys, lock);
+        }
+    }
+
+    void addDefinitionRead(Access read) {
+        if (!definitionReads.contains(read)) {
+            definitionReads = append(definitionReads, read);
+        }
+    }
+
+    /** Replaces the lock of each write by its result of {@code replacer}, or removes the write if that is null. */
+    void replaceWrites(Function<Lock, @Nullable Lock> replacer) {
+        writtenKeys = replaceLocks(writtenKeys, replacer);
+        writtenEntries = replaceLocks(writtenEntries, replacer);
+        if (!writes.isEmpty()) {
+            writes.removeIf(write -> replacer.apply(Lock.of(write)) == null);
+        }
+    }
+
+    boolean hasReads() {
+        return !readKeys.isEmpty() || !readRanges.isEmpty();
+    }
+
+    boolean isEmpty() {
+        return !hasReads()
+                && writtenKeys.isEmpty()
+                && writtenEntries.isEmpty()
+                && gaps.isEmpty()
+                && immediateGaps.isEmpty()
+                && immediateLocks.isEmpty()
+                && currentReads.isEmpty()
+                && examinedReads.isEmpty()
+                && reservation == null
+                && !hasCurrentPlainReads;
+    }
+
+    /** Records that the reads have locks that exclude across nodes, so that no later statement needs them again. */
+    void acknowledgeReads() {
+        if (request != null) {
+            request.isAcknowledged = true;
+        }
+    }
+
+    /** Beyond the limit, ranges cover the {@code reads}. */
+    static List<Access> appendCoverable(List<Access> reads, Access read) {
+        if (reads.size() < 2 * LockSets.MAX_LOCK_COUNT) {
+            return append(reads, read);
+        }
+        List<Access> ranges = new ArrayList<>(List.of(read));
+        LockSets.coverLocks(LockSets.toLocks(reads))
+                .forEach(lock -> ranges.add(lock.toAccess().toRead()));
+        return ranges;
+    }
+
+    /** Beyond the limit, certification alone covers {@code element}. */
+    static <T> List<T> appendIfRoom(List<T> list, T element) {
+        return list.size() < LockSets.MAX_LOCK_COUNT ? append(list, element) : list;
+    }
+
+    private static List<Lock> replaceLocks(List<Lock> locks, Function<Lock, @Nullable Lock> replacer) {
+        return locks.stream().map(replacer).filter(Objects::nonNull).collect(toCollection(ArrayList::new));
+    }
+}

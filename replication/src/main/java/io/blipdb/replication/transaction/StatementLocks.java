@@ -1,0 +1,265 @@
+package io.blipdb.replication.transaction;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockCapacity;
+import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.lock.RowLockMode;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks of one statement, over all its executions. An execution does not wait, and only records what it needs. A {@link
+ * LockAcquisition} then takes those locks together and validates them. If a row has changed since the snapshot, the statement
+ * is executed again on a newer one, with its locks held.
+ */
+final class StatementLocks {
+    /** A statement that reads more rows would keep losing to small writers, so it locks what it has read. */
+    static final int LARGE_ROW_COUNT = 1000;
+
+    private final TransactionData data;
+    private final TransactionSettings settings;
+    private final StatementRestarts restarts;
+
+    /** Whether an earlier statement has locks that exclude. */
+    private final boolean holdsEarlierLocks;
+
+    /** Every commit up to this one preceded the statement. */
+    private final long startSeqno;
+
+    private PendingLocks pending = new PendingLocks();
+    private @Nullable ImmediateLocks immediateLocks;
+    private @Nullable LockAcquisition acquisition;
+
+    /** The snapshot of a first statement follows its start, and a replay's locks are not those of earlier statements. */
+    StatementLocks(TransactionData data, boolean isFirst, boolean takesSnapshot) {
+        this.data = data;
+        this.settings = data.getSettings();
+        this.restarts = new StatementRestarts(data, takesSnapshot);
+        this.holdsEarlierLocks = !isFirst && settings.holdsAcknowledgedLocks();
+        this.startSeqno = isFirst ? 0 : data.getServices().appliedState().getAppliedSeqno();
+    }
+
+    PendingLocks getPending() {
+        return pending;
+    }
+
+    StatementRestarts getRestarts() {
+        return restarts;
+    }
+
+    ImmediateLocks getImmediateLocks() {
+        if (immediateLocks == null) {
+            immediateLocks = new ImmediateLocks(data, this, startSeqno);
+        }
+        return immediateLocks;
+    }
+
+    /** Forgets what the current execution needs. */
+    void endExecution() {
+        pending = new PendingLocks();
+        ParentLocks parents = data.findParentLocks();
+        if (parents != null) {
+            parents.endExecution();
+        }
+    }
+
+    /** After a statement's failure, returns whether it failed for want of a lock, and so has shown nothing. */
+    boolean hasFailedAcquisition() {
+        return pending.isAcquiring && restarts.isAllowed();
+    }
+
+    /** Returns the lock of the locking {@code read}. */
+    Lock chooseReadLock(Access read) {
+        return settings.getPolicy().children() == null || read.kind() != AccessKind.EXCLUSIVE
+                ? Lock.of(read)
+                : data.getParentLocks().chooseLock(read);
+    }
+
+    /** Adds the lock of a locking read, and returns false if SKIP_LOCKED skips it. */
+    @CanIgnoreReturnValue
+    boolean addRead(Access read, LockWaitPolicy waitPolicy) {
+        Lock lock = chooseReadLock(read);
+        switch (waitPolicy) {
+            case WAIT -> pending.addRead(lock);
+            case NOWAIT -> getImmediateLocks().addRequiredLock(lock);
+            case SKIP_LOCKED -> {
+                return getImmediateLocks().tryAddLock(lock);
+            }
+        }
+        return true;
+    }
+
+    void addTableLock(Lock tableLock) {
+        pending.locksTables = true;
+        pending.addRead(tableLock);
+    }
+
+    void addWrite(TableEntry entry, Access write) {
+        if (!pending.isLocked(entry, write.kind())) {
+            pending.addWrite(write, Lock.of(write), LockSets.MAX_LOCK_COUNT);
+        }
+    }
+
+    /** It takes a lock also if the transaction has locked the absent key. Further requests lock the keys that a client chose. */
+    void addInsert(Access write) {
+        boolean isClaim = getKind() == StatementKind.WRITE || getKind() == StatementKind.LOCKING_WRITE;
+        pending.addWrite(
+                write,
+                Lock.ofInsert(write.key()),
+                isClaim ? LockCapacity.MAX_OPTIONAL_LOCK_COUNT : LockSets.MAX_LOCK_COUNT);
+    }
+
+    /**
+     * Adds the lock of an insert whose key exists. That is a shared lock, as in InnoDB, except for a transaction's first lock: two
+     * transactions that went on to update the row would deadlock.
+     */
+    void addDuplicate(TableEntry entry) {
+        addWrite(entry, entry.createAccess(holdsEarlierLocks ? AccessKind.SHARED : AccessKind.WRITE, ColumnMask.ALL));
+    }
+
+    void addIndexEntry(byte[] key, boolean isInsert) {
+        Lock lock = isInsert ? Lock.ofInsert(key) : Lock.ofKey(key, RowLockMode.EXCLUSIVE);
+        pending.writtenEntries = PendingLocks.appendIfRoom(pending.writtenEntries, lock);
+    }
+
+    /** Adds the reference lock of the parent {@code key}. A replay ignores a lock that followed its check. */
+    void addParent(byte[] key, boolean exists) {
+        if (exists && !getKind().isSingleStatement()) {
+            data.getParentLocks().recordReference(key);
+        }
+        if (settings.getPolicy().isReplay() || getKind() == StatementKind.BACKGROUND) {
+            return;
+        }
+        if (exists) {
+            pending.references = PendingLocks.appendIfRoom(pending.references, Lock.ofKey(key, RowLockMode.REFERENCE));
+        } else {
+            pending.absentParents =
+                    PendingLocks.appendIfRoom(pending.absentParents, Lock.ofKey(key, RowLockMode.SHARED));
+        }
+    }
+
+    /** Adds a locking read's absent {@code key}, or its range up to {@code end}, which gets no lock. */
+    void addGap(byte[] key, byte @Nullable [] end, LockWaitPolicy waitPolicy) {
+        // A replay must not wait for an insert that followed the original read.
+        if (waitPolicy == LockWaitPolicy.SKIP_LOCKED || settings.getPolicy().isReplay()) {
+            return;
+        }
+        Lock gap = Lock.ofRange(key, end, RowLockMode.SHARED);
+        if (waitPolicy == LockWaitPolicy.NOWAIT) {
+            pending.immediateGaps = PendingLocks.appendIfRoom(pending.immediateGaps, gap);
+        } else {
+            pending.gaps = PendingLocks.appendIfRoom(pending.gaps, gap);
+        }
+        // The inserter may commit between the snapshot and the search for its lock.
+        addCurrentRead(new Access(AccessKind.READ, key, end, ColumnMask.EXISTENCE));
+    }
+
+    /** Adds a read without a lock that must see the latest commits. The snapshot of a single statement is current anyway. */
+    void addCurrentRead(Access read) {
+        if (!getKind().isSingleStatement() && restarts.validatesUnlockedReads()) {
+            pending.currentReads = PendingLocks.appendCoverable(pending.currentReads, read);
+        }
+    }
+
+    /** Like {@link #addCurrentRead} for all certified plain reads. After its restarts the statement locks them. */
+    void addCurrentPlainReads() {
+        pending.hasCurrentPlainReads |= !getKind().isSingleStatement() && restarts.isAllowed();
+    }
+
+    void addExaminedRead(Access read) {
+        pending.examinedReads = PendingLocks.appendCoverable(pending.examinedReads, read);
+    }
+
+    /** Returns whether the pending locks may be in keyspaces that later statements no longer lock or write. */
+    boolean hasOutdatedDefinition() {
+        for (int index = 0; index < pending.definitionReads.size(); index++) {
+            if (data.getSnapshot().hasLaterConflict(pending.definitionReads.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the statement could starve unless it locks its plain reads too. */
+    boolean locksPlainReads() {
+        boolean mayStarve = restarts.isStarving() || pending.rowCount > LARGE_ROW_COUNT;
+        return switch (getKind()) {
+            case QUERY, CONTENDED_QUERY -> false;
+            case WRITE, APPEND, COUNTED_APPEND, LOCKING_WRITE -> mayStarve;
+            case AUTOCOMMIT -> mayStarve && data.getWriteCount() > 0;
+            case BACKGROUND -> restarts.isStarving();
+        };
+    }
+
+    /** See {@link io.blipdb.replication.StatementControl#disableStatementRestart}. */
+    void disableRestart() {
+        boolean filtersRows = !pending.currentReads.isEmpty();
+        BlockingTransactions.awaitCompletion(acquireLocks(true));
+        restarts.disableRestart(filtersRows);
+    }
+
+    /** With {@code isExecuting}, the execution continues afterwards. */
+    CompletableFuture<@Nullable Void> acquireLocks(boolean isExecuting) {
+        TransactionException lockLoss = settings.findLockLoss();
+        if (lockLoss != null) {
+            throw lockLoss;
+        }
+        ParentLocks parents = data.findParentLocks();
+        if (pending.isEmpty()
+                && (parents == null || !parents.areRequired())
+                && !data.getSnapshot().isUnverified()
+                && !locksPlainReads()) {
+            data.checkReservations();
+            return ReplicatedTransaction.COMPLETED;
+        }
+        pending.isAcquiring = true;
+        if (pending.hasUndoneWrites) {
+            data.removeUndoneInsertFlags();
+        }
+        if (acquisition == null) {
+            acquisition = new LockAcquisition(data, this);
+        }
+        return acquisition.start(isExecuting);
+    }
+
+    /** Follows the validation of the statement's last execution. */
+    void releaseSkippedRows() {
+        if (immediateLocks != null) {
+            immediateLocks.releaseUnusedLocks();
+        }
+    }
+
+    /** Returns whether the statement was restarted after a request through the log, which served as its read barrier. */
+    boolean followsLogRound() {
+        return acquisition != null && acquisition.followsLogRound();
+    }
+
+    /** See {@link io.blipdb.replication.StatementControl#releaseUnconfirmedLocks}. */
+    void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
+        Predicate<Access> needsLock = access -> access.kind() != AccessKind.READ
+                && access.kind() != AccessKind.SNAPSHOT_READ
+                && keyspaceIds.contains(Keys.getKeyspaceId(access.key()));
+        if (settings.hasLockOwner()
+                && data.getTable().getEarlierAccesses().stream().noneMatch(needsLock)) {
+            data.getServices().locks().releaseKeyspaceLocks(settings.getLockOwner(), keyspaceIds);
+        }
+        if (acquisition != null) {
+            acquisition.releaseDefinitionLocks();
+        }
+    }
+
+    private StatementKind getKind() {
+        return settings.getPolicy().kind();
+    }
+}
