@@ -342,7 +342,9 @@ final class ChannelEndpoint implements FrameListener {
                                 sink.sendFrame(
                                         FrameType.READY,
                                         0,
-                                        body -> body.writeLong(id).writeLong(evictionTimeoutNanos));
+                                        body -> body.writeLong(id)
+                                                .writeLong(evictionTimeoutNanos)
+                                                .writeBoolean(true));
                                 sendMembersIfChanged();
                             }
                         },

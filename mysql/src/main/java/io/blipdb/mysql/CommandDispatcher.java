@@ -11,6 +11,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ClientText;
 import io.blipdb.sql.parser.RequestText;
+import io.blipdb.sql.session.QueuedRequest;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.state.PlanningSettings;
@@ -20,7 +21,9 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -161,6 +164,36 @@ final class CommandDispatcher {
         statements.forgetExecutedHandle();
         responses.setRowFormat(RowFormat.TEXT);
         session.executeQuery(readText(payload), arrivalNanos, barrier);
+    }
+
+    /** Returns the leading queries and executions of {@code payloads}, without an effect on their statements. */
+    List<QueuedRequest> decodeQueued(List<byte[]> payloads) {
+        List<QueuedRequest> requests = new ArrayList<>();
+        for (byte[] payload : payloads) {
+            QueuedRequest request = tryDecodeQueued(payload);
+            if (request == null) {
+                break;
+            }
+            requests.add(request);
+        }
+        return requests;
+    }
+
+    private @Nullable QueuedRequest tryDecodeQueued(byte[] payload) {
+        PayloadReader reader = new PayloadReader(payload);
+        try {
+            int command = reader.readByte();
+            StatementHandle handle =
+                    command == COM_STMT_EXECUTE ? statements.findHandle(readStatementId(reader)) : null;
+            if (handle != null) {
+                return QueuedRequest.ofPrepared(
+                        handle.getStatement(), handle.peekParameters(reader, getCharacterSet()));
+            }
+            return command == COM_QUERY ? QueuedRequest.ofText(readText(payload)) : null;
+        } catch (SqlException _) {
+            // The request gets that error in its turn.
+            return null;
+        }
     }
 
     /** Returns whether {@code payload} is a query, a preparation or an execution. */

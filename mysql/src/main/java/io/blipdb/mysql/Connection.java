@@ -54,6 +54,9 @@ final class Connection implements LoginQueue.PendingLogin {
     private QueryBatches.@Nullable Query admittedQuery;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
+    /** The requests that wait in the session's router behind the current one, as far as it has shown them. */
+    private ByteBuf preview = Unpooled.EMPTY_BUFFER;
+
     /** Receives the next payload; null while a request is in progress. */
     private @Nullable Consumer<byte[]> payloadHandler;
 
@@ -61,6 +64,7 @@ final class Connection implements LoginQueue.PendingLogin {
     private long arrivalNanos = NO_REQUEST;
 
     private long transactionRequestCount;
+    private boolean isPreviewNew;
     private boolean isIdle;
     private boolean isProcessingInput;
     private boolean isClosing;
@@ -206,6 +210,17 @@ final class Connection implements LoginQueue.PendingLogin {
         } catch (RuntimeException | Error failure) {
             closeAfterInternalError(failure);
         }
+    }
+
+    /** Precedes the request that {@code packets} follow. */
+    void setPreview(byte[] packets) {
+        preview = Unpooled.wrappedBuffer(packets);
+        isPreviewNew = true;
+    }
+
+    /** Returns what the client has pipelined behind the current request. The caller must not consume it. */
+    ByteBuf getQueuedInput() {
+        return input.isReadable() ? input : preview;
     }
 
     int getBufferedBytes() {
@@ -368,7 +383,18 @@ final class Connection implements LoginQueue.PendingLogin {
         }
     }
 
+    private void advancePreview() {
+        if (!isPreviewNew) {
+            QueuedInput.skipPacket(preview);
+        }
+        isPreviewNew = false;
+        preview = preview.isReadable() ? preview : Unpooled.EMPTY_BUFFER;
+    }
+
     private void admitCommand(byte[] payload) {
+        if (preview.isReadable()) {
+            advancePreview();
+        }
         QueryBatches.Query query = admittedQuery;
         if (query != null) {
             admittedQuery = null;

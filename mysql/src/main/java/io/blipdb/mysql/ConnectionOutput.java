@@ -9,6 +9,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Client;
 import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.sql.session.QueuedRequest;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
@@ -84,6 +85,16 @@ final class ConnectionOutput implements Client {
                 .addAll(transport.listFrequentObjects())
                 .add(this, packets, responses, responses.getCapabilities())
                 .build();
+    }
+
+    @Override
+    public boolean hasQueuedRequest() {
+        return connection.getQueuedInput().isReadable();
+    }
+
+    @Override
+    public List<QueuedRequest> listQueuedRequests(int maxCount) {
+        return connection.getDispatcher().decodeQueued(QueuedInput.listPayloads(connection.getQueuedInput(), maxCount));
     }
 
     @Override

@@ -136,6 +136,10 @@ final class StreamTransport implements Transport {
     void onFrame(FrameType type, ByteBuf body) {
         switch (type) {
             case INPUT -> receiveInput(body);
+            case PREVIEW -> {
+                checkArgument(body.readableBytes() <= FrameSink.MAX_CHUNK_BYTES, "a router sent too long a preview");
+                connection.setPreview(ByteBufUtil.getBytes(body));
+            }
             case PINNED -> {
                 if (pin != null) {
                     pin.complete(true);

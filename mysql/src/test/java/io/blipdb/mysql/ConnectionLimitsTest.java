@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionLimitsTest extends RawClientFixture {
 
@@ -105,6 +107,37 @@ class ConnectionLimitsTest extends RawClientFixture {
         for (int i = 0; i < 1000; i++) {
             assertThat(client.readErrorNumber()).isEqualTo(i % 2 == 0 ? 0 : 1062);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelinedWritesOfATransactionShareTheirLockRequests(boolean isPrepared) throws Exception {
+        root.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        client.logIn();
+        client.sendPayload(RawClient.encodeCommand(COM_QUERY, "BEGIN"));
+        assertThat(client.readErrorNumber()).isZero();
+        client.sendPayload(RawClient.encodeCommand(COM_STMT_PREPARE, "INSERT INTO t VALUES (?)"));
+        assertThat(client.readErrorNumber()).isZero();
+        client.readPayload();
+        client.readPayload();
+        long initialCount = server.getLockRequestCount();
+
+        // Only the last statement repeats a key.
+        client.sendBytes(Bytes.concat(IntStream.rangeClosed(0, 120)
+                .map(index -> index % 120)
+                .mapToObj(id -> RawClient.encodePacket(
+                        isPrepared
+                                ? new byte[] {COM_STMT_EXECUTE, 1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 1, 0, (byte) id}
+                                : RawClient.encodeCommand(COM_QUERY, "INSERT INTO t VALUES (" + id + ")")))
+                .toArray(byte[][]::new)));
+
+        for (int index = 0; index <= 120; index++) {
+            assertThat(client.readErrorNumber()).isEqualTo(index < 120 ? 0 : 1062);
+        }
+        assertThat(server.getLockRequestCount() - initialCount).isBetween(2L, 6L);
+        client.sendPayload(RawClient.encodeCommand(COM_QUERY, "COMMIT"));
+        assertThat(client.readErrorNumber()).isZero();
+        assertThat(root.queryRow("SELECT COUNT(*), MAX(id) FROM t")).containsExactly(120L, 119);
     }
 
     @Test

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.AutoClose;
 @SuppressWarnings("NullAway.Init")
 abstract class RawClientFixture {
     static final int COM_QUERY = 3;
+    static final int COM_STMT_PREPARE = 22;
+    static final int COM_STMT_EXECUTE = 23;
 
     @AutoClose
     TestServer server;

@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.router.net.RouterServer;
@@ -51,6 +53,11 @@ final class TestServer implements AutoCloseable {
     /** Connects as root with the Connector/J {@code properties}, which are in URL syntax. */
     JdbcClient connect(String properties) throws SQLException {
         return new JdbcClient(getPort(), "test?" + properties, "root", ROOT_PASSWORD);
+    }
+
+    long getLockRequestCount() {
+        return requireNonNull(
+                replica.getTransactionManager().getStatus().counters().get("cluster_lock_requests"));
     }
 
     RequestStatistics pollRequests() {

@@ -58,6 +58,9 @@ public interface StatementControl {
      */
     CompletableFuture<@Nullable Void> acquireLocksAndValidate();
 
+    /** Precedes the execution of the current statement, which is the first whose locks the result may take. */
+    LockPrefetch beginLockPrefetch();
+
     /**
      * Prepares to execute the current statement again after a {@link RestartStatementException}. It may move the
      * snapshot forward, so {@link Transaction#getCatalogVersion()} may change. It does not wait or throw.

@@ -128,6 +128,13 @@ public final class StatementHandle {
         }
     }
 
+    /** Like {@link #readParameters} for a later execution, which leaves this handle unchanged. */
+    public @Nullable Object[] peekParameters(PayloadReader reader, CharacterSet characterSet) {
+        var copy = new StatementHandle(statement, longDataBudget);
+        copy.parameterTypes = parameterTypes;
+        return copy.readParameters(reader, characterSet);
+    }
+
     private void readValues(PayloadReader reader, CharacterSet characterSet, @Nullable Object[] values) {
         byte[] nullBitmap = reader.readBytes(Math.ceilDiv(values.length, Byte.SIZE));
         if (reader.readByte() != 0) {

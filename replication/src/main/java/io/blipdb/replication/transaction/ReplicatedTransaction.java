@@ -63,7 +63,11 @@ public final class ReplicatedTransaction implements Transaction {
 
     /** See {@link TransactionManager#beginLocalRead()}. */
     public static Transaction beginLocalRead(TransactionServices services) {
-        var transaction = new ReplicatedTransaction(services, IsolationLevel.READ_COMMITTED, Runnable::run);
+        return beginLocalRead(services, IsolationLevel.READ_COMMITTED);
+    }
+
+    static ReplicatedTransaction beginLocalRead(TransactionServices services, IsolationLevel isolationLevel) {
+        var transaction = new ReplicatedTransaction(services, isolationLevel, Runnable::run);
         transaction.statements.beginLocalRead();
         return transaction;
     }
@@ -71,6 +75,10 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public IsolationLevel getIsolationLevel() {
         return isolationLevel;
+    }
+
+    TransactionStatements getStatements() {
+        return statements;
     }
 
     @Override

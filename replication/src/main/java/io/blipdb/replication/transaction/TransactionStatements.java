@@ -8,6 +8,7 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.LockPrefetch;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementControl;
@@ -203,6 +204,11 @@ final class TransactionStatements implements StatementControl {
     private CompletableFuture<@Nullable Void> confirmSpeculativeReads() {
         endLastStatement();
         return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getTable());
+    }
+
+    @Override
+    public LockPrefetch beginLockPrefetch() {
+        return new PredictedLocks(this, isolationLevel);
     }
 
     @Override

@@ -14,6 +14,8 @@ final class ClientInput {
     /** A larger request is passed on as it arrives, and is not kept. */
     static final int MAX_KEPT_REQUEST_BYTES = 1 << 20;
 
+    private static final int MAX_PREVIEW_BYTES = 32 * 1024;
+    private static final int MAX_PREVIEW_PACKET_COUNT = 63;
     private static final int HEADER_BYTES = 4;
     private static final int MAX_PACKET_PAYLOAD_BYTES = 0xFF_FFFF;
 
@@ -28,6 +30,10 @@ final class ClientInput {
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private Demand demand = Demand.NOTHING;
     private int remainingPacketBytes;
+
+    /** How many more requests were part of the latest preview. */
+    private int previewedCount;
+
     private boolean isLastPacket;
     private boolean isPayloadContinued;
 
@@ -63,6 +69,27 @@ final class ClientInput {
         byte[] packet = new byte[getPacketBytes()];
         buffer.readBytes(packet);
         return packet;
+    }
+
+    /**
+     * Follows {@link #pollRequest}. Returns the next complete packets, without removing them, or null if there are none or the
+     * polled request was itself part of a preview. They are valid until the next call.
+     */
+    @Nullable
+    ByteBuf takePreview() {
+        if (previewedCount > 0) {
+            previewedCount--;
+            return null;
+        }
+        int limitBytes = Math.min(buffer.readableBytes(), MAX_PREVIEW_BYTES);
+        int sizeBytes = 0;
+        while (previewedCount < MAX_PREVIEW_PACKET_COUNT
+                && sizeBytes + HEADER_BYTES <= limitBytes
+                && sizeBytes + getPacketBytes(sizeBytes) <= limitBytes) {
+            sizeBytes += getPacketBytes(sizeBytes);
+            previewedCount++;
+        }
+        return sizeBytes == 0 ? null : buffer.slice(buffer.readerIndex(), sizeBytes);
     }
 
     /** Removes and returns the next bytes of the demand, or null. They are valid until the next call. */
@@ -115,6 +142,10 @@ final class ClientInput {
     }
 
     private int getPacketBytes() {
-        return HEADER_BYTES + buffer.getUnsignedMediumLE(buffer.readerIndex());
+        return getPacketBytes(0);
+    }
+
+    private int getPacketBytes(int offsetBytes) {
+        return HEADER_BYTES + buffer.getUnsignedMediumLE(buffer.readerIndex() + offsetBytes);
     }
 }

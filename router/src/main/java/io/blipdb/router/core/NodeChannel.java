@@ -46,6 +46,7 @@ final class NodeChannel implements FrameListener {
     private long id;
 
     private long evictionTimeoutNanos;
+    private boolean acceptsPreviews;
 
     private int lastStreamId;
     private boolean isRetired;
@@ -63,6 +64,11 @@ final class NodeChannel implements FrameListener {
 
     NodeAddress getNode() {
         return node;
+    }
+
+    /** Nodes of release 0.3.0 do not. */
+    boolean acceptsPreviews() {
+        return acceptsPreviews;
     }
 
     FrameSink getSink() {
@@ -245,6 +251,7 @@ final class NodeChannel implements FrameListener {
                 id = body.readLong();
                 checkArgument(body.isReadable(), "%s runs release 0.2.0; upgrade it", node.name());
                 evictionTimeoutNanos = body.readLong();
+                acceptsPreviews = body.isReadable() && body.readBoolean();
                 state = State.OPEN;
                 sendPing();
             }

@@ -368,6 +368,10 @@ public final class RoutedSession {
             detachStream(current, FrameType.ABANDON, false);
             attachOrWait();
         } else {
+            ByteBuf preview = input.takePreview();
+            if (preview != null && current.channel().acceptsPreviews()) {
+                current.sendFrame(FrameType.PREVIEW, body -> body.writeBytes(preview));
+            }
             sendRequest(current);
         }
     }

@@ -34,7 +34,7 @@ public enum FrameType {
      */
     CLOSE,
 
-    /** To the router: the channel is open, with its id and the eviction timeout in ns. */
+    /** To the router: the channel is open, with its id, the eviction timeout in ns, and whether it accepts {@link #PREVIEW}. */
     READY,
     /** To the router: the members and replicas of the cluster; see {@link NodeDirectory}. */
     MEMBERS,
@@ -65,5 +65,11 @@ public enum FrameType {
     /** To the router: see {@link Heartbeat}. */
     PONG,
     /** To the router: see {@link FenceReply}. */
-    FENCED
+    FENCED,
+
+    /**
+     * To the node, if its {@link #READY} accepts that: precedes an {@link #INPUT} with the packets that the client has
+     * pipelined behind it. They are only a hint, and each follows as a request of its own.
+     */
+    PREVIEW
 }

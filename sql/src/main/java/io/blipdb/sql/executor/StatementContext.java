@@ -69,6 +69,11 @@ public interface StatementContext extends EvaluationContext {
 
     SessionMetadata getSessionMetadata();
 
+    /** Returns whether the execution only predicts the statement's locks, without the writes of its transaction. */
+    default boolean isDryRun() {
+        return false;
+    }
+
     /** Returns the text of the client's statement, or of the one that its EXECUTE names. */
     String getStatementText();
 

@@ -36,6 +36,16 @@ public interface Client {
         return List.of();
     }
 
+    /** Returns whether the client may have sent another request behind the current one. Call it on the event loop. */
+    default boolean hasQueuedRequest() {
+        return false;
+    }
+
+    /** Returns at most {@code maxCount} of the requests that directly follow the current one. Call it on the event loop. */
+    default List<QueuedRequest> listQueuedRequests(int maxCount) {
+        return List.of();
+    }
+
     void startResultSet(ResultDescription description);
 
     /** Buffers a row. The caller reuses {@code values}. */

@@ -63,7 +63,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The services of a session for one statement. It outlives the statement's restarts and retries. */
-sealed class ExecutionContext implements CommandContext permits NestedContext {
+sealed class ExecutionContext implements CommandContext permits NestedContext, DryRunContext {
     private static final double MICROS_PER_SECOND = 1e6;
     private static final @Nullable Object[] NO_PARAMETERS = {};
 
@@ -203,6 +203,9 @@ sealed class ExecutionContext implements CommandContext permits NestedContext {
 
     /** Precedes a wait or an effect that other sessions can observe. Only a statement within a stored program may lack this. */
     void requireOwnStatement() {}
+
+    /** Precedes an effect that a discarded execution may have, but not a {@link DryRunContext dry run}. */
+    void requireRealExecution() {}
 
     void addCondition(Condition condition) {
         state.getDiagnostics().addCondition(condition);

@@ -49,8 +49,7 @@ final class RestartPolicy {
         if (step == StatementStep.COMMIT_PREVIOUS) {
             return isRefusedRollbackOutcome(cause) ? Recovery.IGNORE : Recovery.FAIL;
         }
-        boolean wouldBlock = cause instanceof WouldBlockException
-                && (step == StatementStep.PLAN || step == StatementStep.EXECUTE || step == StatementStep.VALIDATE);
+        boolean wouldBlock = cause instanceof WouldBlockException && step.mayBlock();
         if (position == StatementPosition.SPECULATIVE && (wouldBlock || Failures.isConflict(cause))) {
             // Its snapshot may be stale. Outside the event loop it may be long, or have effects that cannot be undone.
             return Recovery.RETRY;

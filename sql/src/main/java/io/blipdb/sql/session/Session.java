@@ -82,6 +82,7 @@ public final class Session implements AutoCloseable {
     /** The client's statement while it waits for a replay, whose statements are the {@link #execution}. */
     private volatile @Nullable StatementExecution suspendedExecution;
 
+    private @Nullable StatementBatch batch;
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
     private @Nullable DefinerAccount definerAccount;
@@ -320,6 +321,16 @@ public final class Session implements AutoCloseable {
 
     PreparedStatements getPreparedStatements() {
         return preparedStatements;
+    }
+
+    /** Returns the batch of the current or next statement, if its locks were predicted. */
+    @Nullable
+    StatementBatch findBatch() {
+        return batch;
+    }
+
+    void setBatch(@Nullable StatementBatch batch) {
+        this.batch = batch;
     }
 
     TransactionRecorder getRecorder() {
@@ -732,6 +743,7 @@ public final class Session implements AutoCloseable {
         setCall(null);
         migration.rollBackTransaction();
         recorder.clear();
+        batch = null;
         state.getUserVariables().clear();
         state.getDiagnostics().clear();
         state.getPreviousDiagnostics().clear();

@@ -225,6 +225,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public SequenceAccess getSequence(TableName name, @Nullable AccountName definer) {
+        context.requireRealExecution();
         return new SequenceOperations(session, context, name, definer);
     }
 

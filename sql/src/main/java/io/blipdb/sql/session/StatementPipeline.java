@@ -53,7 +53,7 @@ final class StatementPipeline {
 
     /** Returns whether {@code step} has to run on a worker. */
     boolean needsWorker(StatementStep step) {
-        return needsWorker && (step == StatementStep.PLAN || step == StatementStep.EXECUTE);
+        return needsWorker && step.mayBlock();
     }
 
     /** Returns what the statement has to await before {@link #finishStep}, or null. */
@@ -65,6 +65,7 @@ final class StatementPipeline {
                 failure == null ? commits.commitBeforePlan(request.getPlan()) : commits.commitBeforeError();
             case CONFIRM_ACCOUNT -> isCatalogCurrent || !needsAccountBarrier() ? null : refreshCatalog();
             case BEGIN -> begin();
+            case PREFETCH_LOCKS -> prefetchLocks();
             case EXECUTE -> execute();
             case VALIDATE ->
                 request.getPlan().usesTransaction()
@@ -80,6 +81,9 @@ final class StatementPipeline {
 
     /** Follows a step that has succeeded, and returns the next one. */
     StatementStep finishStep(StatementStep step) {
+        if (step == StatementStep.BEGIN && !startsBatch()) {
+            return StatementStep.EXECUTE;
+        }
         if (step != StatementStep.COMMIT_PREVIOUS) {
             return step.getNext();
         }
@@ -129,6 +133,10 @@ final class StatementPipeline {
         if (!replaysTransaction
                 && (cause == null || !Failures.hasReason(cause, TransactionException.Reason.OUTCOME_UNKNOWN))) {
             transaction.releaseFailedCommit();
+        }
+        StatementBatch batch = replaysTransaction || request.isReplay() ? null : session.findBatch();
+        if (batch != null && batch.finishStatement(cause != null && request.hasNextStatement())) {
+            session.setBatch(null);
         }
         transaction.finishStatement();
         if (!session.endStatement(request, !replaysTransaction)) {
@@ -245,6 +253,23 @@ final class StatementPipeline {
                 : session.getMigration().isReplaying() ? LockPolicy.Replay.MOVE : LockPolicy.Replay.CONFLICT;
         Duration waitTimeout = session.getVariables().getStatementSettings().lockWaitTimeout();
         open.getStatementControl().setLockPolicy(new LockPolicy(kind, waitTimeout, replay, plan.findChildKeyspaces()));
+    }
+
+    private boolean startsBatch() {
+        if (position == StatementPosition.NONE
+                || position.ownsTransaction()
+                || needsWorker
+                || session.findBatch() != null) {
+            return false;
+        }
+        StatementBatch batch = StatementBatch.findBatch(session, request);
+        session.setBatch(batch);
+        return batch != null;
+    }
+
+    private @Nullable CompletableFuture<?> prefetchLocks() {
+        needsWorker = false;
+        return requireNonNull(session.findBatch()).prefetchLocks(control);
     }
 
     private @Nullable CompletableFuture<?> execute() {

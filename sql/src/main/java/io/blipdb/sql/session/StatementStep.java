@@ -6,6 +6,7 @@ enum StatementStep {
     COMMIT_PREVIOUS("waiting for commit"),
     CONFIRM_ACCOUNT("waiting for read barrier"),
     BEGIN("waiting for read barrier"),
+    PREFETCH_LOCKS("waiting for row lock"),
     EXECUTE(""),
     VALIDATE("waiting for row lock"),
     COMMIT("waiting for commit"),
@@ -27,6 +28,11 @@ enum StatementStep {
         return waitDescription;
     }
 
+    /** Returns whether the step reads the store, and so may need a worker. */
+    boolean mayBlock() {
+        return this == PLAN || this == PREFETCH_LOCKS || this == EXECUTE || this == VALIDATE;
+    }
+
     StatementStep getNext() {
         return switch (this) {
             case REFRESH_CATALOG -> PLAN;
@@ -34,7 +40,8 @@ enum StatementStep {
             case COMMIT_PREVIOUS -> CONFIRM_ACCOUNT;
             case CONFIRM_ACCOUNT -> BEGIN;
             case AWAIT_RESTART -> RESTART;
-            case BEGIN, RESTART -> EXECUTE;
+            case BEGIN -> PREFETCH_LOCKS;
+            case PREFETCH_LOCKS, RESTART -> EXECUTE;
             case EXECUTE -> VALIDATE;
             case VALIDATE -> COMMIT;
             case COMMIT, REPLY -> REPLY;

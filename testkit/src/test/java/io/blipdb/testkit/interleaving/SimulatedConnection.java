@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A session on a simulated node. It takes one statement at a time. */
+/** A session on a simulated node. It takes one request at a time, and keeps the response to its last statement. */
 final class SimulatedConnection implements Client {
     private final ScheduledExecutorService eventLoop;
     private final Session session;
@@ -176,8 +176,8 @@ final class SimulatedConnection implements Client {
     private void finishStatement(Response result, boolean hasMoreResults) {
         if (!hasMoreResults) {
             session.getDelayedRequestGuard().recordResponse(false);
+            response.complete(result);
         }
-        response.complete(result);
     }
 
     private String describeWarnings() {

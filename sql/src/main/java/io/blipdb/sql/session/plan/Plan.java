@@ -126,6 +126,17 @@ public record Plan(
         return getKind() == ExecutableStatement.Kind.READ ? hasLockingRead : executable.locksTargetRows();
     }
 
+    /** Returns whether the statement awaits row locks at any position of a transaction, and nothing else. */
+    public boolean claimsRows() {
+        return !needsLatestCommits
+                && (syntax instanceof WriteStatement ? !onlyAppendsRows() : isQuery() && hasLockingRead);
+    }
+
+    /** Returns whether the statement is an INSERT that generates all its unique keys. */
+    public boolean onlyAppendsRows() {
+        return syntax instanceof WriteStatement && getStatementKind(false).isAppend();
+    }
+
     /** Returns the kind that the statement has in a transaction of several statements. */
     public StatementKind getStatementKind(boolean isContended) {
         if (getKind() == ExecutableStatement.Kind.READ) {

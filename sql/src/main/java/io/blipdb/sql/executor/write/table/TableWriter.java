@@ -219,7 +219,7 @@ public final class TableWriter {
     /** InnoDB checks a foreign key on reaching its index, so a missing parent can precede a duplicate key. */
     private KeyConflict reportConflict(IndexLayout index, byte[] key, @Nullable Object[] row, WriteContext context) {
         for (ParentCheck check : parentChecks) {
-            if (check.precedesIndex(layout.getIndexLayouts().indexOf(index)) && context.checksForeignKeys()) {
+            if (check.precedesIndex(layout.getIndexLayouts().indexOf(index)) && context.checksParents()) {
                 check.requireParent(row, context.getTransaction());
             }
         }
@@ -228,7 +228,7 @@ public final class TableWriter {
 
     private void checkParents(@Nullable Object[] row, long changedMask, WriteContext context, CascadePath path) {
         for (ParentCheck check : parentChecks) {
-            if (check.isNeeded(changedMask, path) && context.checksForeignKeys()) {
+            if (check.isNeeded(changedMask, path) && context.checksParents()) {
                 check.requireParent(row, context.getTransaction());
             }
         }

@@ -102,6 +102,11 @@ public final class WriteContext {
         return checksForeignKeys(statement);
     }
 
+    /** A dry run lacks the parents that its transaction has inserted, and their locks are not awaited anyway. */
+    boolean checksParents() {
+        return !statement.isDryRun() && checksForeignKeys();
+    }
+
     public static boolean checksForeignKeys(StatementContext statement) {
         return !Long.valueOf(0)
                 .equals(statement

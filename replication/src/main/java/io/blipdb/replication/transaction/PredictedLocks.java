@@ -1,0 +1,119 @@
+package io.blipdb.replication.transaction;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockPrefetch;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockSets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the locks that the statements of a dry run would request, and takes them for another transaction. */
+final class PredictedLocks implements LockPrefetch {
+    private final TransactionStatements target;
+    private final TransactionData data;
+    private final LockManager manager;
+    private final LockOwner owner;
+    private final ReplicatedTransaction dryRun;
+
+    /** In the order of the statements. The transaction held none of them. */
+    private final Set<Lock> locks = new LinkedHashSet<>();
+
+    /** For each statement that has added a lock, the size of {@link #locks} before it. */
+    private final List<Integer> startIndexes = new ArrayList<>();
+
+    PredictedLocks(TransactionStatements target, IsolationLevel isolationLevel) {
+        this.target = target;
+        data = target.getData();
+        manager = data.getServices().locks();
+        owner = data.getSettings().getLockOwner();
+        dryRun = ReplicatedTransaction.beginLocalRead(data.getServices(), isolationLevel);
+    }
+
+    @Override
+    public Transaction getDryRun() {
+        return dryRun;
+    }
+
+    @Override
+    public boolean tryAddStatement() {
+        TransactionData predicted = dryRun.getStatements().getData();
+        PendingLocks pending = predicted.getStatementLocks().getPending();
+        LockPlan plan = LockPlanner.planLocks(pending, predicted.getPolicy(), null, data.getSettings());
+        boolean needsOtherRequest = pending.reservation != null || !pending.immediateLocks.isEmpty();
+        predicted.endStatement();
+        predicted.beginStatement(false);
+        List<Lock> newLocks = manager.listNewLocks(owner, plan.request());
+        List<Lock> request = SharedLists.concat(List.copyOf(locks), newLocks);
+        if (needsOtherRequest
+                || !manager.listBlocked(owner, newLocks).isEmpty()
+                || !LockSets.fitsRequest(request)
+                || !data.getSettings().hasRoom(request)) {
+            return false;
+        }
+        int startIndex = locks.size();
+        if (locks.addAll(newLocks)) {
+            startIndexes.add(startIndex);
+        }
+        return true;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> requestLocks() {
+        if (startIndexes.size() < 2) {
+            locks.clear();
+            return null;
+        }
+        List<Lock> request = List.copyOf(locks);
+        CompletableFuture<@Nullable Void> answer =
+                manager.requestAvailableLocks(owner, request, request.size(), Long.MAX_VALUE);
+        return data.getSnapshot()
+                .continueAfter(data.getStatementLocks().getRestarts().recordBarrier(answer), () -> {
+                    releaseLocksBehindDenial(request);
+                    return ReplicatedTransaction.COMPLETED;
+                });
+    }
+
+    /** A statement may rely on a range that covers its own locks, so ranges stay. */
+    @Override
+    public void releaseUnusedLocks() {
+        if (!target.hasEnded()) {
+            manager.releaseUnusedLocks(
+                    owner,
+                    locks.stream()
+                            .filter(lock -> lock.end() == null && !hasAccess(lock.key()))
+                            .toList());
+        }
+    }
+
+    /** The denied statement will wait, and with later locks the transaction could then close a cycle. */
+    private void releaseLocksBehindDenial(List<Lock> request) {
+        List<Lock> denied = manager.listDenied(owner, request, request.size());
+        if (denied.isEmpty()) {
+            return;
+        }
+        int deniedIndex = request.indexOf(denied.getFirst());
+        int startIndex = startIndexes.reversed().stream()
+                .filter(index -> index <= deniedIndex)
+                .findFirst()
+                .orElseThrow();
+        List<Lock> releasedLocks = request.subList(startIndex, request.size());
+        releasedLocks.forEach(locks::remove);
+        manager.releaseUnusedLocks(owner, releasedLocks);
+    }
+
+    private boolean hasAccess(byte[] key) {
+        TransactionTable table = target.getData().getTable();
+        TableEntry entry = table.getEntry(key);
+        return Arrays.stream(AccessKind.values())
+                .anyMatch(kind -> table.findAccessIndex(entry, kind) != TableEntry.NO_ACCESS);
+    }
+}
