@@ -99,8 +99,14 @@ public final class Applier {
     private int certifiedDeliveryCount;
     private long batchStartNanos;
 
+    /** Counts the reasons for a new snapshot of the store. A batch of only locks or failed writesets is none. */
+    private long storeVersion;
+
     /** Set by the writer, so it is current only after {@link StoreWriter#finishWrites}. */
     private SharedSnapshot snapshot;
+
+    /** The {@link #storeVersion} of {@link #snapshot}. Only the writer uses it. */
+    private long publishedStoreVersion;
 
     private final RecentRemovals recentRemovals;
     private volatile boolean isFlushNeeded;
@@ -389,6 +395,7 @@ public final class Applier {
     }
 
     private void endBatch(Listener listener) {
+        storeVersion += mutations.isEmpty() ? 0 : 1;
         writer.endBatch(mutations.takeUnwrittenMutations(), new CertifiedBatch(listener), hasQueuedBatches());
         batchStartNanos = stages.getTimeNanos();
         mutations = mutations.createSuccessor();
@@ -404,6 +411,7 @@ public final class Applier {
     /** Publishes a new snapshot between two batches. */
     private void publishIdleState() {
         writer.finishWrites();
+        storeVersion++;
         try (var completions = new CompletionBatch()) {
             new Publication().publishSnapshot(completions);
             lockManager.takeAnswers().accept(completions);
@@ -416,10 +424,14 @@ public final class Applier {
         private final long seqno = window.getCertifiedSeqno();
         private final long catalogVersion = certifier.getCatalogVersion();
         private final int clusterVersion = certifier.getClusterVersion();
+        private final long version = storeVersion;
 
         /** The store must hold exactly the mutations up to {@code seqno}. */
         void publishSnapshot(CompletionBatch completions) {
-            snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, clusterVersion);
+            snapshot = version == publishedStoreVersion
+                    ? snapshot.createUnchangedSuccessor(seqno, clusterVersion)
+                    : new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, clusterVersion);
+            publishedStoreVersion = version;
             appliedState.publishSnapshot(snapshot, window, completions);
             isFlushNeeded = store.isFlushNeeded();
         }

@@ -73,7 +73,9 @@ final class StoreWriter {
             writes.add(write);
         }
         for (int index = 0; index < writes.size(); index++) {
-            store.accept(writes.get(index).mutations());
+            if (!writes.get(index).mutations().isEmpty()) {
+                store.accept(writes.get(index).mutations());
+            }
             if (index == lastEndIndex) {
                 publishBatches(writes.subList(0, index + 1));
             }

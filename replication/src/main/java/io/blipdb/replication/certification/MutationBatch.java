@@ -43,6 +43,9 @@ public final class MutationBatch {
     /** Most batches raise a maximum, which must not cost them {@link #lastIndexByKey} or a wait for {@link #base}. */
     private Map<ByteBuffer, byte[]> maxima = new HashMap<>();
 
+    /** Most inserts raise the same maximum, so one that is not written yet is replaced. */
+    private int lastMaximumIndex = -1;
+
     private int indexedCount;
     private int startedCount;
     private boolean isOverflowed;
@@ -60,6 +63,11 @@ public final class MutationBatch {
             successor.maxima = maxima;
         }
         return successor;
+    }
+
+    /** Returns whether the batch leaves the store unchanged. */
+    public boolean isEmpty() {
+        return mutations.isEmpty() && !isOverflowed;
     }
 
     /** Returns whether the batch has dropped written mutations, so that it must end before the next writeset. */
@@ -104,7 +112,15 @@ public final class MutationBatch {
             }
         }
         maxima.put(key, value);
-        addMutation(mutation);
+        if (lastMaximumIndex >= startedCount
+                && mutation instanceof Mutation.Put
+                && mutations.get(lastMaximumIndex) instanceof Mutation.Put last
+                && Arrays.equals(last.key(), mutation.key())) {
+            mutations.set(lastMaximumIndex, mutation);
+        } else {
+            lastMaximumIndex = mutations.size();
+            addMutation(mutation);
+        }
     }
 
     /** The result reads the value that {@code key} has now, at any time before the batch ends. */
@@ -135,6 +151,7 @@ public final class MutationBatch {
     private void dropMutations() {
         mutations.clear();
         startedCount = 0;
+        lastMaximumIndex = -1;
         isOverflowed = true;
     }
 

@@ -11,11 +11,30 @@ public final class SharedSnapshot implements AutoCloseable {
     private final int clusterVersion;
     private final ReferenceCount referenceCount = new ReferenceCount();
 
+    /** The open snapshots with these {@link #contents}. */
+    private final ReferenceCount contentsReferenceCount;
+
     public SharedSnapshot(StoreSnapshot contents, long seqno, long catalogVersion, int clusterVersion) {
+        this(contents, new ReferenceCount(), seqno, catalogVersion, clusterVersion);
+    }
+
+    private SharedSnapshot(
+            StoreSnapshot contents,
+            ReferenceCount contentsReferenceCount,
+            long seqno,
+            long catalogVersion,
+            int clusterVersion) {
         this.contents = contents;
+        this.contentsReferenceCount = contentsReferenceCount;
         this.seqno = seqno;
         this.catalogVersion = catalogVersion;
         this.clusterVersion = clusterVersion;
+    }
+
+    /** Returns the snapshot at {@code nextSeqno}, up to which nothing was written. This one must be open. */
+    public SharedSnapshot createUnchangedSuccessor(long nextSeqno, int nextClusterVersion) {
+        contentsReferenceCount.retain();
+        return new SharedSnapshot(contents, contentsReferenceCount, nextSeqno, catalogVersion, nextClusterVersion);
     }
 
     public StoreSnapshot getContents() {
@@ -47,7 +66,7 @@ public final class SharedSnapshot implements AutoCloseable {
     /** Removes one reference. */
     @Override
     public void close() {
-        if (referenceCount.release()) {
+        if (referenceCount.release() && contentsReferenceCount.release()) {
             contents.close();
         }
     }

@@ -8,15 +8,15 @@ import java.util.Map;
 public final class LockEntries {
     private LockEntries() {}
 
-    /** Returns an entry in which each routed transaction requests one lock. */
-    public static byte[] encodeAcquisitions(Map<Long, Access> lockByTransactionId) {
-        return LockEntryFormat.encodeEntry(lockByTransactionId.entrySet().stream()
-                .<LockCommand>map(lock -> new LockCommand.Acquire(
-                        lock.getKey(),
-                        1,
-                        new OwnerIdentity(lock.getKey(), 1),
+    /** Returns an entry in which each routed transaction requests its locks. */
+    public static byte[] encodeAcquisitions(Map<Long, List<Access>> locksByTransactionId, int requestId) {
+        return LockEntryFormat.encodeEntry(locksByTransactionId.entrySet().stream()
+                .<LockCommand>map(locks -> new LockCommand.Acquire(
+                        locks.getKey(),
+                        requestId,
+                        new OwnerIdentity(locks.getKey(), 1),
                         false,
-                        List.of(Lock.of(lock.getValue()))))
+                        locks.getValue().stream().map(Lock::of).toList()))
                 .toList());
     }
 }

@@ -3,6 +3,7 @@ package io.blipdb.replication.node;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.blipdb.group.Delivery;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log entries and store reads of the on-sale benchmark through routers, with its key encodings, sizes and skew, but
- * without SQL. Each transaction locks its seats in one entry and commits in a later one.
+ * without SQL. Each transaction locks its seats in one entry and its ledger row in another, and commits in a later one.
  */
 final class OnSaleModel {
     static final int PAST_BOOKING_BYTES = 1000;
@@ -113,7 +114,7 @@ final class OnSaleModel {
         List<Delivery> deliveries = new ArrayList<>();
         for (int index = 0; index < writesetCount; index++) {
             while (openSales.size() < LOCK_HOLDER_COUNT) {
-                deliveries.add(beginSales());
+                deliveries.addAll(beginSales());
             }
             deliveries.add(commitSale(openSales.remove()));
         }
@@ -147,16 +148,23 @@ final class OnSaleModel {
         }
     }
 
-    private Delivery beginSales() {
-        Map<Long, Access> locks = new LinkedHashMap<>();
+    private List<Delivery> beginSales() {
+        Map<Long, List<Access>> locks = new LinkedHashMap<>();
+        Map<Long, List<Access>> ledgerLocks = new LinkedHashMap<>();
         while (locks.size() < LOCKS_PER_ENTRY) {
             long seat = chooseSeat(random) & ~1;
             if (busySeats.add(seat)) {
+                byte[] ledgerKey = createKey(LEDGER, saleCount + openSales.size());
                 openSales.add(new Sale(++transactionCount, seat));
-                locks.put(transactionCount, createSeatLock(seat));
+                locks.put(
+                        transactionCount,
+                        List.of(createLock(createSeatKey(seat)), createLock(createSeatKey(seat + 1))));
+                ledgerLocks.put(transactionCount, List.of(createLock(ledgerKey)));
             }
         }
-        return createDelivery(LockEntries.encodeAcquisitions(locks));
+        return List.of(
+                createDelivery(LockEntries.encodeAcquisitions(locks, 1)),
+                createDelivery(LockEntries.encodeAcquisitions(ledgerLocks, 2)));
     }
 
     /** Alternates holds with transitions, a fifth of which refund an arbitrary earlier booking. */
@@ -185,7 +193,9 @@ final class OnSaleModel {
         }
         addWrite(encoder, createKey(LEDGER, saleIndex), createValue(340));
         addWrite(encoder, createKey(LEDGER_BY_BOOKING, bookingId, saleIndex), new byte[0]);
-        encoder.addRead(createSeatLock(sale.seat()));
+        encoder.addWrite(
+                Access.ofKey(AccessKind.UNCERTIFIED_WRITE, createKey(Keys.MAXIMUM_KEYSPACE_ID, LEDGER), ColumnMask.ALL),
+                Longs.toByteArray(saleIndex));
         for (int table = 0; table < 3; table++) {
             encoder.addRead(Access.ofKey(AccessKind.READ, createKey(0, table), ColumnMask.ALL));
         }
@@ -233,9 +243,8 @@ final class OnSaleModel {
         return ((100 + bookingIndex % CLIENT_COUNT) << 32) + bookingIndex / CLIENT_COUNT;
     }
 
-    private static Access createSeatLock(long seat) {
-        return new Access(
-                AccessKind.EXCLUSIVE, createSeatKey(seat), Keys.getPrefixEnd(createSeatKey(seat + 1)), ColumnMask.ALL);
+    private static Access createLock(byte[] key) {
+        return Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
     }
 
     private static void addWrite(WritesetEncoder encoder, byte[] key, byte @Nullable [] value) {

@@ -45,6 +45,7 @@ final class KeyTrie {
     // The state of the searches of one group, by the key's index in it. Only the writer uses them.
     private final byte[][] groupKeys = new byte[GROUP_SIZE][];
     private final long[] groupPointers = new long[GROUP_SIZE];
+    private final long[] groupParents = new long[GROUP_SIZE];
 
     // The same for the searches that have not reached a leaf.
     private final int[] activeIndexes = new int[GROUP_SIZE];
@@ -158,7 +159,8 @@ final class KeyTrie {
             }
             findClosestLeaves(keyCount);
             for (int index = 0; index < keyCount; index++) {
-                addEntry(mutations.get(startIndex + index), groupKeys[index], groupPointers[index]);
+                addEntry(
+                        mutations.get(startIndex + index), groupKeys[index], groupPointers[index], groupParents[index]);
             }
         }
     }
@@ -167,7 +169,8 @@ final class KeyTrie {
     private void findClosestLeaves(int keyCount) {
         long root = getRoot();
         long[][] table = chunks;
-        Arrays.fill(groupPointers, root);
+        Arrays.fill(groupPointers, 0, keyCount, root);
+        Arrays.fill(groupParents, 0, keyCount, EMPTY);
         int activeCount = isNode(root) ? keyCount : 0;
         for (int index = 0; index < activeCount; index++) {
             activeIndexes[index] = index;
@@ -191,8 +194,10 @@ final class KeyTrie {
         for (int rank = 0; rank < activeCount; rank++) {
             int index = activeIndexes[rank];
             long word = loadedWords[rank];
-            long pointer = word == EMPTY ? groupPointers[index] : word;
+            long parent = groupPointers[index];
+            long pointer = word == EMPTY ? parent : word;
             int keySlot = selectSlot(pointer, groupKeys[index]);
+            groupParents[index] = parent;
             groupPointers[index] = pointer;
             activeIndexes[remainingCount] = index;
             activeSlots[remainingCount] = word == EMPTY ? (int) pointer : keySlot;
@@ -201,28 +206,36 @@ final class KeyTrie {
         return remainingCount;
     }
 
-    /** {@code candidate} was the closest leaf before the earlier keys of the group were added. */
-    private void addEntry(Mutation mutation, byte[] key, long candidate) {
-        int slot = ROOT_SLOT;
-        long pointer = readSlot(slot);
+    /**
+     * {@code candidate}, a child of {@code parent}, was the closest leaf before the earlier keys of the group were added.
+     * Most keys belong below that node, and need no second descent from the root.
+     */
+    private void addEntry(Mutation mutation, byte[] key, long candidate, long parent) {
         long closest = candidate;
+        int position = candidate == EMPTY ? 0 : findMismatchPosition(candidate, key);
+        int slot = ROOT_SLOT;
+        if (isNode(parent) && getPosition(parent) <= position) {
+            slot = selectSlot(parent, key);
+            closest = getPosition(parent) == position ? EMPTY : candidate;
+        }
+        long pointer = readSlot(slot);
         while (pointer != EMPTY) {
             if (closest == EMPTY) {
                 closest = findClosestLeaf(pointer, key);
+                position = findMismatchPosition(closest, key);
             }
-            int position = findMismatchPosition(closest, key);
             while (isNode(pointer) && getPosition(pointer) < position) {
                 slot = selectSlot(pointer, key);
                 pointer = readSlot(slot);
             }
             if (position == NO_MISMATCH) {
-                writeSlot(slot, (pointer & ~ADDRESS_MASK) | appendEntry(mutation, getAddress(pointer)));
+                writeSlot(slot, (pointer & ~ADDRESS_MASK) | arena.addEntry(mutation, getAddress(pointer)));
                 return;
             }
             if (!isNode(pointer) || getPosition(pointer) > position) {
                 long node = createNode(position, getSymbol(key, position));
                 writeSlot(getFirstSlot(node) + getSymbol(closest, position), pointer);
-                writeSlot((int) node, createLeaf(key, appendEntry(mutation, NO_ADDRESS)));
+                writeSlot((int) node, createLeaf(key, arena.addEntry(mutation, NO_ADDRESS)));
                 writeSlot(slot, node);
                 return;
             }
@@ -230,12 +243,7 @@ final class KeyTrie {
             pointer = readSlot(slot);
             closest = EMPTY;
         }
-        writeSlot(slot, createLeaf(key, appendEntry(mutation, NO_ADDRESS)));
-    }
-
-    private long appendEntry(Mutation mutation, long previousAddress) {
-        long address = arena.addEntry(mutation, previousAddress);
-        return address;
+        writeSlot(slot, createLeaf(key, arena.addEntry(mutation, NO_ADDRESS)));
     }
 
     private long createNode(int position, int occupiedSymbol) {
