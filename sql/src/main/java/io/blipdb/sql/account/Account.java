@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param grants at most one non-empty grant per scope
  * @param createdAsRole whether CREATE ROLE made the account; null if an earlier release has written it
  * @param revokedDefaultRole the default role that a MariaDB source has revoked, and that a new grant activates again
+ * @param statementLimits null without any
  */
 public record Account(
         AccountName name,
@@ -37,7 +38,8 @@ public record Account(
         List<Grant> grants,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean createdAsRole,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccountName revokedDefaultRole) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccountName revokedDefaultRole,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StatementLimits statementLimits) {
     public static final int NO_ID = 0;
 
     public Account {
@@ -47,14 +49,14 @@ public record Account(
 
     /** Creates an account without privileges. */
     public Account(AccountIdentity identity, Credential credential, boolean locked) {
-        this(identity.name(), identity.id(), credential, null, 0, locked, false, List.of(), List.of(), false, null);
+        this(identity.name(), identity.id(), credential, null, 0, locked, false, List.of(), List.of(), false, null, null);
     }
 
     /** Creates {@code root@%} with every privilege. */
     public static Account createRoot(Credential credential) {
         Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
         return new Account(
-                AccountName.ROOT, NO_ID, credential, null, 0, false, false, List.of(grant), List.of(), null, null);
+                AccountName.ROOT, NO_ID, credential, null, 0, false, false, List.of(grant), List.of(), null, null, null);
     }
 
     public AccountIdentity getIdentity() {
@@ -73,7 +75,7 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                revokedDefaultRole);
+                revokedDefaultRole, statementLimits);
     }
 
     /** As in MySQL, only the most specific of the database-level grants that match {@code object} applies. */
@@ -154,7 +156,7 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                revokedDefaultRole);
+                revokedDefaultRole, statementLimits);
     }
 
     public Account withOptions(int newMaxConnectionCount, boolean isLocked, boolean requiresTls) {
@@ -169,10 +171,14 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                revokedDefaultRole);
+                revokedDefaultRole, statementLimits);
     }
 
-    public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
+    public Account withStatementLimits(StatementLimits limits) {
+ return new Account(name, id, credential, retainedCredential, maxConnectionCount, locked, tlsRequired, grants, roles, createdAsRole, revokedDefaultRole, limits.equals(StatementLimits.NONE) ? null : limits);
+ }
+
+ public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
         List<Grant> newGrants = new ArrayList<>(grants);
         newGrants.removeIf(grant -> grant.scope().equals(scope));
         if (!privileges.isEmpty()) {
@@ -194,7 +200,7 @@ public record Account(
                 newGrants,
                 newRoles,
                 createdAsRole,
-                revokedDefaultRole);
+                revokedDefaultRole, statementLimits);
     }
 
     /** Returns whether MariaDB, which has separate names for users and roles, would have this account as a role. */
@@ -216,7 +222,7 @@ public record Account(
                 grants,
                 roles,
                 true,
-                revokedDefaultRole);
+                revokedDefaultRole, statementLimits);
     }
 
     public Account withRevokedDefaultRole(@Nullable AccountName role) {
@@ -231,7 +237,7 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                role);
+                role, statementLimits);
     }
 
     /** Returns this account with {@code role}, if that is a default role, as its {@link #revokedDefaultRole}. */

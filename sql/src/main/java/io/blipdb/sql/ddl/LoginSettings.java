@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.StatementLimits;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
@@ -23,9 +24,10 @@ final class LoginSettings {
     static Account applySettings(
             Account account, UserSpecification user, AccountOptions options, DefinitionContext context) {
         Credential credential = context.vault().sealCredential(createCredential(user, account));
-        return account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
+        StatementLimits limits = requireNonNullElse(account.statementLimits(), StatementLimits.NONE);
+ return account.withCredentials(credential, chooseRetainedCredential(user, account, credential)).withStatementLimits(new StatementLimits(requireNonNullElse(options.limits().statementTimeoutMillis(), limits.timeoutMillis()), requireNonNullElse(options.limits().maxStatementCount(), limits.maxConcurrentCount())))
                 .withOptions(
-                        requireNonNullElse(options.maxConnectionCount(), account.maxConnectionCount()),
+                        requireNonNullElse(options.limits().maxConnectionCount(), account.maxConnectionCount()),
                         requireNonNullElse(options.locked(), account.locked()),
                         requireNonNullElse(options.requireTls(), account.tlsRequired()));
     }

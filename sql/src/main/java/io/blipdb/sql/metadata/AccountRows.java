@@ -1,6 +1,7 @@
 package io.blipdb.sql.metadata;
 
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.Account;
@@ -8,8 +9,10 @@ import io.blipdb.sql.account.Grant;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.StatementLimits;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.SqlQuoting;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,12 +27,13 @@ final class AccountRows {
 
     static void addUsers(MetadataSource source, RowList rows) {
         for (Account account : source.catalog().getAccounts().getAll()) {
-            rows.addRow(
+            StatementLimits limits = requireNonNullElse(account.statementLimits(), StatementLimits.NONE);
+rows.addRow(
                     account.name().host(),
                     account.name().user(),
                     account.credential().plugin().getPluginName(),
                     account.tlsRequired() ? "ANY" : "",
-                    account.locked() ? "Y" : "N");
+                    account.locked() ? "Y" : "N", (long) account.maxConnectionCount(), BigDecimal.valueOf(limits.timeoutMillis(), 3).toPlainString(), (long) limits.maxConcurrentCount());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.SqlException;
@@ -10,11 +12,15 @@ import io.blipdb.sql.parser.tree.AccountStatement.CreateUser;
 import io.blipdb.sql.parser.tree.AccountStatement.Grant;
 import io.blipdb.sql.parser.tree.AccountStatement.OldPassword;
 import io.blipdb.sql.parser.tree.AccountStatement.PrivilegeLevel;
+import io.blipdb.sql.parser.tree.AccountStatement.ResourceLimits;
 import io.blipdb.sql.parser.tree.AccountStatement.Revoke;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses account management statements, each after its leading keywords. */
 final class AccountParser {
     private static final String ANY_HOST = "%";
+private static final BigDecimal MAX_STATEMENT_SECONDS = BigDecimal.valueOf(31_536_000);
 
     private AccountParser() {}
 
@@ -69,10 +76,10 @@ final class AccountParser {
         List<UserSpecification> users = tokens.parseList(_ -> parseSpecification(tokens, false));
         Boolean requireTls = parseTlsRequirement(tokens);
         boolean withGrantOption = false;
-        Integer maxConnectionCount = null;
-        if (tokens.accept("WITH")) {
+        ResourceLimits limits = ResourceLimits.NONE;
+if (tokens.accept("WITH")) {
             withGrantOption = tokens.acceptSequence("GRANT", "OPTION");
-            maxConnectionCount = withGrantOption && !isAtResourceLimit(tokens) ? null : parseResourceLimits(tokens);
+            limits = withGrantOption && !isAtResourceLimit(tokens) ? limits : parseResourceLimits(tokens);
             withGrantOption |= tokens.acceptSequence("GRANT", "OPTION");
         }
         tokens.rejectUnsupported("GRANT ... ", "AS");
@@ -81,7 +88,7 @@ final class AccountParser {
                 selectColumns,
                 level,
                 users,
-                new AccountOptions(requireTls, maxConnectionCount, null),
+                new AccountOptions(requireTls, limits, null),
                 withGrantOption);
     }
 
@@ -169,28 +176,43 @@ final class AccountParser {
         return tokens.peekKeyword().startsWith("MAX_");
     }
 
-    /** Returns MAX_USER_CONNECTIONS, or null if it is not among the limits. The others must be 0, which is no limit. */
-    private static @Nullable Integer parseResourceLimits(TokenCursor tokens) {
-        Integer maxConnectionCount = null;
+    /** The limits for each hour must be 0, which is no limit. */
+private static ResourceLimits parseResourceLimits(TokenCursor tokens) {
+Integer maxConnectionCount = null;
+Long statementTimeoutMillis = null;
+Integer maxStatementCount = null;
         do {
             String name = tokens.expectAny(
                     "MAX_USER_CONNECTIONS",
                     "MAX_QUERIES_PER_HOUR",
                     "MAX_UPDATES_PER_HOUR",
                     "MAX_CONNECTIONS_PER_HOUR",
-                    "MAX_STATEMENT_TIME");
+                    "MAX_STATEMENT_TIME", "MAX_CONCURRENT_STATEMENTS");
             if (name.equals("MAX_USER_CONNECTIONS")) {
                 maxConnectionCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
-            } else if (!tokens.isAt(TokenType.INTEGER) || LiteralParser.parseLong(tokens) != 0) {
+            } else if (name.equals("MAX_CONCURRENT_STATEMENTS")) {
+ maxStatementCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
+ } else if (name.equals("MAX_STATEMENT_TIME")) {
+ statementTimeoutMillis = parseSecondsAsMillis(tokens);
+ } else if (!tokens.isAt(TokenType.INTEGER) || LiteralParser.parseLong(tokens) != 0) {
                 throw SqlException.unsupported("the account option " + name);
             }
         } while (isAtResourceLimit(tokens));
-        return maxConnectionCount;
-    }
+        return new ResourceLimits(maxConnectionCount, statementTimeoutMillis, maxStatementCount);
+ }
+
+ /** Rounds up, so that a tiny timeout does not become none. As in MariaDB, the maximum is a year. */
+ private static long parseSecondsAsMillis(TokenCursor tokens) {
+ if (!tokens.isAt(TokenType.INTEGER) && !tokens.isAt(TokenType.DECIMAL)) {
+ throw tokens.createError("expected a number of seconds");
+ }
+ Literal seconds = (Literal) requireNonNull(LiteralParser.parseOptionalLiteral(tokens));
+ return new BigDecimal(String.valueOf(seconds.value())).min(MAX_STATEMENT_SECONDS).movePointRight(3).setScale(0, RoundingMode.CEILING).longValueExact();
+ }
 
     private static AccountOptions parseOptions(TokenCursor tokens) {
         Boolean requireTls = parseTlsRequirement(tokens);
-        Integer maxConnectionCount = tokens.accept("WITH") ? parseResourceLimits(tokens) : null;
+        ResourceLimits limits = tokens.accept("WITH") ? parseResourceLimits(tokens) : ResourceLimits.NONE;
         Boolean locked = null;
         while (true) {
             if (tokens.accept("ACCOUNT")) {
@@ -204,7 +226,7 @@ final class AccountParser {
                         "PASSWORD_LOCK_TIME",
                         "COMMENT",
                         "ATTRIBUTE");
-                return new AccountOptions(requireTls, maxConnectionCount, locked);
+                return new AccountOptions(requireTls, limits, locked);
             }
         }
     }

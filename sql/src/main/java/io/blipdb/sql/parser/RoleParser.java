@@ -34,7 +34,7 @@ final class RoleParser {
                 tokens.parseList(_ -> new UserSpecification(AccountParser.parseUserName(tokens))),
                 List.of(),
                 ifNotExists,
-                new AccountOptions(null, null, true),
+                new AccountOptions(null, AccountStatement.ResourceLimits.NONE, true),
                 orReplace,
                 true,
                 tokens.acceptSequence("WITH", "ADMIN") ? AccountParser.parseUserName(tokens) : null);

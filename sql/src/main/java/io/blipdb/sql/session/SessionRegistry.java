@@ -72,6 +72,7 @@ final class SessionRegistry {
 
     private final Map<Session, AccountIdentity> accountsBySession = new HashMap<>();
     private final Multiset<AccountIdentity> connectedAccounts = HashMultiset.create();
+    private final StatementSlots statementSlots = new StatementSlots();
 
     /** The first id is random, so that a KILL meant for a connection from before a restart finds none. */
     SessionRegistry(int memberId) {
@@ -145,7 +146,11 @@ final class SessionRegistry {
         uncountConnection(session);
     }
 
-    /** Counts {@code session} for {@code account} alone, or throws error 1226. A {@code maxCount} of 0 is no limit. */
+    StatementSlots getStatementSlots() {
+return statementSlots;
+}
+
+/** Counts {@code session} for {@code account} alone, or throws error 1226. A {@code maxCount} of 0 is no limit. */
     synchronized void countConnection(Session session, AccountIdentity account, int maxCount) {
         uncountConnection(session);
         if (maxCount > 0 && connectedAccounts.count(account) >= maxCount) {

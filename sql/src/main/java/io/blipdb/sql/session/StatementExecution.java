@@ -27,7 +27,8 @@ final class StatementExecution {
     private boolean isOnWorker;
 
     /** Whether the client was told that the statement failed, while its worker was blocked. */
-    private boolean isAborted;
+    private @Nullable StatementLimiter limiter;
+private boolean isAborted;
 
     StatementExecution(Session session, StatementRequest request) {
         this.session = session;
@@ -84,7 +85,10 @@ final class StatementExecution {
         control.startPhase(isOnWorker);
         try {
             awaitedFuture = pipeline.runStep(step);
-            if (step == StatementStep.EXECUTE) {
+if (step == StatementStep.PLAN) {
+limiter = limiter == null ? StatementLimiter.create(session, request, control.canBlock()) : limiter;
+awaitedFuture = limiter == null ? null : limiter.awaitSlot();
+} else if (step == StatementStep.EXECUTE) {
                 step = step.getNext();
                 awaitedFuture = pipeline.runStep(step);
             }
@@ -98,7 +102,10 @@ final class StatementExecution {
 
     /** Goes on to the next step, or starts the wait of the current one and returns false. */
     private boolean tryFinishStep(@Nullable Throwable failure) {
-        CompletableFuture<?> future = awaitedFuture;
+        if (failure == null && step == StatementStep.PLAN && timeout == null) {
+scheduleTimeout();
+}
+CompletableFuture<?> future = awaitedFuture;
         if (future == null || future.state() == Future.State.SUCCESS) {
             finishStep(failure);
         } else if (control.isInterrupted()
@@ -114,16 +121,17 @@ final class StatementExecution {
 
     private void finishStep(@Nullable Throwable failure) {
         awaitedFuture = null;
-        if (failure == null && step == StatementStep.PLAN && timeout == null) {
-            scheduleTimeout();
-        }
+        
         step = failure == null ? pipeline.finishStep(step) : pipeline.recover(step, Failures.unwrap(failure));
     }
 
     private void scheduleTimeout() {
         long timeoutMillis = request.getPlan()
                 .getTimeoutMillis(session.getVariables().getStatementSettings().maxExecutionMillis());
-        if (timeoutMillis > 0) {
+        if (limiter != null) {
+timeoutMillis = limiter.limitTimeoutMillis(timeoutMillis);
+}
+if (timeoutMillis > 0) {
             timeout = session.getClient()
                     .getEventLoop()
                     .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
@@ -188,7 +196,10 @@ final class StatementExecution {
         if (timeout != null) {
             timeout.cancel(false);
         }
-        replay = pipeline.reply();
+        if (limiter != null) {
+limiter.releaseSlot();
+}
+replay = pipeline.reply();
         if (replay != null) {
             replay.start(this);
         }

@@ -2,7 +2,7 @@ package io.blipdb.sql.session;
 
 /** The steps of a statement. Each may end with one wait. Only {@link RestartPolicy} departs from {@link #getNext}. */
 enum StatementStep {
-    PLAN(""),
+    PLAN("waiting for MAX_CONCURRENT_STATEMENTS"),
     COMMIT_PREVIOUS("waiting for commit"),
     CONFIRM_ACCOUNT("waiting for read barrier"),
     BEGIN("waiting for read barrier"),
