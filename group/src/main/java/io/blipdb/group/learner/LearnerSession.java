@@ -70,7 +70,7 @@ final class LearnerSession {
     boolean isCaughtUp() {
         return hasQuorum()
                 && !deliverer.isSuspended()
-                && lagMeter.getLagNanos() < context.timeouts().settleNanos()
+                && lagMeter.isBelow(context.timeouts().settleNanos())
                 && deliverer
                         .getMembership()
                         .roster()
@@ -85,7 +85,9 @@ final class LearnerSession {
     void onTick() {
         sources.getAll()
                 .forEach(source -> quorumContactNanos = Math.max(quorumContactNanos, source.quorumContactNanos));
-        lagMeter.recordProgress(sources.findCommittedSeqno(), deliverer.getAppliedSeqno());
+        if (hasQuorum()) {
+lagMeter.recordProgress(sources.findCommittedSeqno(), deliverer.getAppliedSeqno());
+}
         boolean isLeaveOverdue = isLeaving()
                 && context.clock().hasElapsed(leaveNanos, 2 * context.timeouts().contactNanos());
         if (mustWithdraw() || isLeaveOverdue || (isLeaving() && outbox.getPendingBytes() == 0)) {

@@ -60,6 +60,10 @@ public final class LearnerPlanner {
                 || (peer.isSilentFor(context.timeouts().evictionNanos()) && isSilenceCredible.getAsBoolean())) {
             return Session.NONE;
         }
-        return peer.findCurrentReport() == null ? currentSessionId : peer.getSessionId();
+        if (peer.findCurrentReport() == null || peer.getSessionId() == currentSessionId) {
+ return currentSessionId;
+ }
+ // A replica that was paused does not know yet how far behind it is.
+ return peer.isCaughtUp() ? peer.getSessionId() : Session.NONE;
     }
 }

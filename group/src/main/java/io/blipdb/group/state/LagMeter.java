@@ -6,6 +6,7 @@ public final class LagMeter {
     private long targetSeqno;
     private long targetNanos;
     private long previousLagNanos;
+private boolean hasMeasured;
 
     public LagMeter(ProtocolClock clock) {
         this.clock = clock;
@@ -14,13 +15,19 @@ public final class LagMeter {
 
     public void recordProgress(long committedSeqno, long appliedSeqno) {
         if (appliedSeqno >= targetSeqno) {
-            previousLagNanos = appliedSeqno >= committedSeqno ? 0 : clock.getNowNanos() - targetNanos;
+            hasMeasured = targetSeqno > 0 || appliedSeqno >= committedSeqno;
+previousLagNanos = appliedSeqno >= committedSeqno ? 0 : clock.getNowNanos() - targetNanos;
             targetSeqno = committedSeqno;
             targetNanos = clock.getNowNanos();
         }
     }
 
-    public long getLagNanos() {
+    /** Returns false until the first measurement has ended. */
+ public boolean isBelow(long limitNanos) {
+ return hasMeasured && getLagNanos() < limitNanos;
+ }
+
+ public long getLagNanos() {
         return Math.max(previousLagNanos, clock.getNowNanos() - targetNanos);
     }
 }

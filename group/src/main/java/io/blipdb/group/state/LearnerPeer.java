@@ -46,7 +46,12 @@ public final class LearnerPeer {
         return clock.hasElapsed(report == null ? createdNanos : contactNanos, durationNanos);
     }
 
-    public long getSessionId() {
+    /** Returns whether it has recently applied the commits of a moment before. */
+ public boolean isCaughtUp() {
+ return lagMeter.isBelow(timeouts.contactNanos());
+ }
+
+ public long getSessionId() {
         return report == null ? Session.NONE : report.sessionId();
     }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas under load, with a 2 ms round trip and a 1 ms fsync. */
 class SimulatedReplicaTest {
@@ -127,7 +128,31 @@ class SimulatedReplicaTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+ @ValueSource(booleans = {false, true})
+ void returningReplicaStaysOutsideTheViewUntilItHasCaughtUp(boolean isRestarted) {
+ try (var test = new ScriptedCluster(3)) {
+ SimulatedNode replica = test.addLearners(LearnerRole.REPLICA, 1).getFirst();
+ Runnable resume = ProcessFaults.pauseNode(replica);
+ test.runForMillis(EVICTION_MILLIS);
+ View view = test.getStatus().view();
+
+ Runnable repair = ProcessFaults.stallDevice(replica.getStoreDevice());
+ if (isRestarted) {
+ replica.kill();
+ test.cluster.startNode(replica);
+ } else {
+ resume.run();
+ }
+ test.runForMillis(3000);
+
+ assertThat(test.getStatus().view()).isEqualTo(view);
+ repair.run();
+ test.verifyRecovery();
+ }
+ }
+
+ @Test
     void removalRevokesAReplicaAndFreesItsId() {
         try (var test = new ScriptedCluster(3)) {
             SimulatedNode replica = test.addLearners(LearnerRole.REPLICA, 1).getFirst();
