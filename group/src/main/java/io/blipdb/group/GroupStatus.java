@@ -62,6 +62,17 @@ public record GroupStatus(
                 .toList();
     }
 
+    /** Returns the ids of the nodes that may have clients: the members and the replicas. */
+    public List<Integer> listServingNodeIds() {
+        return Stream.concat(
+                        listAllMembers().stream().map(status -> status.member().id()),
+                        learners.stream()
+                                .map(LearnerStatus::learner)
+                                .filter(learner -> learner.hasRole(LearnerRole.REPLICA))
+                                .map(Learner::getId))
+                .toList();
+    }
+
     /**
      * One replica or standby, which may be the local node.
      *

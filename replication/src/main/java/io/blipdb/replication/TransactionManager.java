@@ -70,6 +70,9 @@ public interface TransactionManager {
     /** Returns the lowest seqno that a reachable member of the view is known to have applied. */
     long getSlowestAppliedSeqno();
 
+    /** Like {@link #getSlowestAppliedSeqno}, including the replicas. Nothing but the caller may be slowed by them. */
+    long getSlowestAppliedSeqnoWithReplicas();
+
     /**
      * Returns whether every member of the view, reachable or not, is known to have applied {@code seqno}. A member that an
      * operator has removed counts for another eviction timeout, because it may not know of its removal.
@@ -79,7 +82,7 @@ public interface TransactionManager {
     /** Asks the members to report as soon as they have applied {@code seqno}, so that {@link #isAppliedByView} needs no heartbeat. */
     void requestApplyConfirmations(long seqno);
 
-    /** Returns whether the latest applied view has every configured member. */
+    /** Returns whether the latest applied view has every configured member and every known replica. */
     boolean isViewComplete();
 
     /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). It may read the disk. */

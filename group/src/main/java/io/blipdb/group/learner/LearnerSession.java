@@ -86,8 +86,8 @@ final class LearnerSession {
         sources.getAll()
                 .forEach(source -> quorumContactNanos = Math.max(quorumContactNanos, source.quorumContactNanos));
         if (hasQuorum()) {
-lagMeter.recordProgress(sources.findCommittedSeqno(), deliverer.getAppliedSeqno());
-}
+            lagMeter.recordProgress(sources.findCommittedSeqno(), deliverer.getAppliedSeqno());
+        }
         boolean isLeaveOverdue = isLeaving()
                 && context.clock().hasElapsed(leaveNanos, 2 * context.timeouts().contactNanos());
         if (mustWithdraw() || isLeaveOverdue || (isLeaving() && outbox.getPendingBytes() == 0)) {

@@ -61,9 +61,9 @@ public final class LearnerPlanner {
             return Session.NONE;
         }
         if (peer.findCurrentReport() == null || peer.getSessionId() == currentSessionId) {
- return currentSessionId;
- }
- // A replica that was paused does not know yet how far behind it is.
- return peer.isCaughtUp() ? peer.getSessionId() : Session.NONE;
+            return currentSessionId;
+        }
+        // A replica that was paused does not know yet how far behind it is.
+        return peer.isCaughtUp() ? peer.getSessionId() : Session.NONE;
     }
 }

@@ -6,7 +6,7 @@ public final class LagMeter {
     private long targetSeqno;
     private long targetNanos;
     private long previousLagNanos;
-private boolean hasMeasured;
+    private boolean hasMeasured;
 
     public LagMeter(ProtocolClock clock) {
         this.clock = clock;
@@ -16,18 +16,18 @@ private boolean hasMeasured;
     public void recordProgress(long committedSeqno, long appliedSeqno) {
         if (appliedSeqno >= targetSeqno) {
             hasMeasured = targetSeqno > 0 || appliedSeqno >= committedSeqno;
-previousLagNanos = appliedSeqno >= committedSeqno ? 0 : clock.getNowNanos() - targetNanos;
+            previousLagNanos = appliedSeqno >= committedSeqno ? 0 : clock.getNowNanos() - targetNanos;
             targetSeqno = committedSeqno;
             targetNanos = clock.getNowNanos();
         }
     }
 
     /** Returns false until the first measurement has ended. */
- public boolean isBelow(long limitNanos) {
- return hasMeasured && getLagNanos() < limitNanos;
- }
+    public boolean isBelow(long limitNanos) {
+        return hasMeasured && getLagNanos() < limitNanos;
+    }
 
- public long getLagNanos() {
+    public long getLagNanos() {
         return Math.max(previousLagNanos, clock.getNowNanos() - targetNanos);
     }
 }

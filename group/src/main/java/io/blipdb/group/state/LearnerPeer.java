@@ -47,11 +47,11 @@ public final class LearnerPeer {
     }
 
     /** Returns whether it has recently applied the commits of a moment before. */
- public boolean isCaughtUp() {
- return lagMeter.isBelow(timeouts.contactNanos());
- }
+    public boolean isCaughtUp() {
+        return lagMeter.isBelow(timeouts.contactNanos());
+    }
 
- public long getSessionId() {
+    public long getSessionId() {
         return report == null ? Session.NONE : report.sessionId();
     }
 

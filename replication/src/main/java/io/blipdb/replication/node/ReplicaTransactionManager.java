@@ -120,7 +120,16 @@ record ReplicaTransactionManager(
 
     @Override
     public long getSlowestAppliedSeqno() {
-        return group.getStatus().listAllMembers().stream()
+        return getSlowestAppliedSeqno(group.getStatus().listAllMembers());
+    }
+
+    @Override
+    public long getSlowestAppliedSeqnoWithReplicas() {
+        return getSlowestAppliedSeqno(group.getStatus().listAllNodes());
+    }
+
+    private long getSlowestAppliedSeqno(List<GroupStatus.MemberStatus> nodes) {
+        return nodes.stream()
                 .filter(status ->
                         status.reachable() && isMemberInView(status.member().id()))
                 .filter(status -> status.member().id() != getLocalMemberId())
@@ -140,8 +149,7 @@ record ReplicaTransactionManager(
 
     @Override
     public boolean isViewComplete() {
-        return group.getStatus().listAllMembers().stream()
-                .allMatch(status -> isMemberInView(status.member().id()));
+        return group.getStatus().listServingNodeIds().stream().allMatch(this::isMemberInView);
     }
 
     @Override

@@ -39,7 +39,7 @@ public record Account(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean createdAsRole,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccountName revokedDefaultRole,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StatementLimits statementLimits) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StatementLimits statementLimits) {
     public static final int NO_ID = 0;
 
     public Account {
@@ -49,14 +49,37 @@ public record Account(
 
     /** Creates an account without privileges. */
     public Account(AccountIdentity identity, Credential credential, boolean locked) {
-        this(identity.name(), identity.id(), credential, null, 0, locked, false, List.of(), List.of(), false, null, null);
+        this(
+                identity.name(),
+                identity.id(),
+                credential,
+                null,
+                0,
+                locked,
+                false,
+                List.of(),
+                List.of(),
+                false,
+                null,
+                null);
     }
 
     /** Creates {@code root@%} with every privilege. */
     public static Account createRoot(Credential credential) {
         Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
         return new Account(
-                AccountName.ROOT, NO_ID, credential, null, 0, false, false, List.of(grant), List.of(), null, null, null);
+                AccountName.ROOT,
+                NO_ID,
+                credential,
+                null,
+                0,
+                false,
+                false,
+                List.of(grant),
+                List.of(),
+                null,
+                null,
+                null);
     }
 
     public AccountIdentity getIdentity() {
@@ -75,7 +98,8 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                revokedDefaultRole, statementLimits);
+                revokedDefaultRole,
+                statementLimits);
     }
 
     /** As in MySQL, only the most specific of the database-level grants that match {@code object} applies. */
@@ -156,7 +180,8 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                revokedDefaultRole, statementLimits);
+                revokedDefaultRole,
+                statementLimits);
     }
 
     public Account withOptions(int newMaxConnectionCount, boolean isLocked, boolean requiresTls) {
@@ -171,14 +196,27 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                revokedDefaultRole, statementLimits);
+                revokedDefaultRole,
+                statementLimits);
     }
 
     public Account withStatementLimits(StatementLimits limits) {
- return new Account(name, id, credential, retainedCredential, maxConnectionCount, locked, tlsRequired, grants, roles, createdAsRole, revokedDefaultRole, limits.equals(StatementLimits.NONE) ? null : limits);
- }
+        return new Account(
+                name,
+                id,
+                credential,
+                retainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                grants,
+                roles,
+                createdAsRole,
+                revokedDefaultRole,
+                limits.equals(StatementLimits.NONE) ? null : limits);
+    }
 
- public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
+    public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
         List<Grant> newGrants = new ArrayList<>(grants);
         newGrants.removeIf(grant -> grant.scope().equals(scope));
         if (!privileges.isEmpty()) {
@@ -200,7 +238,8 @@ public record Account(
                 newGrants,
                 newRoles,
                 createdAsRole,
-                revokedDefaultRole, statementLimits);
+                revokedDefaultRole,
+                statementLimits);
     }
 
     /** Returns whether MariaDB, which has separate names for users and roles, would have this account as a role. */
@@ -222,7 +261,8 @@ public record Account(
                 grants,
                 roles,
                 true,
-                revokedDefaultRole, statementLimits);
+                revokedDefaultRole,
+                statementLimits);
     }
 
     public Account withRevokedDefaultRole(@Nullable AccountName role) {
@@ -237,7 +277,8 @@ public record Account(
                 grants,
                 roles,
                 createdAsRole,
-                role, statementLimits);
+                role,
+                statementLimits);
     }
 
     /** Returns this account with {@code role}, if that is a default role, as its {@link #revokedDefaultRole}. */

@@ -25,7 +25,10 @@ final class LoginSettings {
             Account account, UserSpecification user, AccountOptions options, DefinitionContext context) {
         Credential credential = context.vault().sealCredential(createCredential(user, account));
         StatementLimits limits = requireNonNullElse(account.statementLimits(), StatementLimits.NONE);
- return account.withCredentials(credential, chooseRetainedCredential(user, account, credential)).withStatementLimits(new StatementLimits(requireNonNullElse(options.limits().statementTimeoutMillis(), limits.timeoutMillis()), requireNonNullElse(options.limits().maxStatementCount(), limits.maxConcurrentCount())))
+        return account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
+                .withStatementLimits(new StatementLimits(
+                        requireNonNullElse(options.limits().statementTimeoutMillis(), limits.timeoutMillis()),
+                        requireNonNullElse(options.limits().maxStatementCount(), limits.maxConcurrentCount())))
                 .withOptions(
                         requireNonNullElse(options.limits().maxConnectionCount(), account.maxConnectionCount()),
                         requireNonNullElse(options.locked(), account.locked()),

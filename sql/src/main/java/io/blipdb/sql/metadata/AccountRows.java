@@ -28,12 +28,15 @@ final class AccountRows {
     static void addUsers(MetadataSource source, RowList rows) {
         for (Account account : source.catalog().getAccounts().getAll()) {
             StatementLimits limits = requireNonNullElse(account.statementLimits(), StatementLimits.NONE);
-rows.addRow(
+            rows.addRow(
                     account.name().host(),
                     account.name().user(),
                     account.credential().plugin().getPluginName(),
                     account.tlsRequired() ? "ANY" : "",
-                    account.locked() ? "Y" : "N", (long) account.maxConnectionCount(), BigDecimal.valueOf(limits.timeoutMillis(), 3).toPlainString(), (long) limits.maxConcurrentCount());
+                    account.locked() ? "Y" : "N",
+                    (long) account.maxConnectionCount(),
+                    BigDecimal.valueOf(limits.timeoutMillis(), 3).toPlainString(),
+                    (long) limits.maxConcurrentCount());
         }
     }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses account management statements, each after its leading keywords. */
 final class AccountParser {
     private static final String ANY_HOST = "%";
-private static final BigDecimal MAX_STATEMENT_SECONDS = BigDecimal.valueOf(31_536_000);
+    private static final BigDecimal MAX_STATEMENT_SECONDS = BigDecimal.valueOf(31_536_000);
 
     private AccountParser() {}
 
@@ -77,19 +77,14 @@ private static final BigDecimal MAX_STATEMENT_SECONDS = BigDecimal.valueOf(31_53
         Boolean requireTls = parseTlsRequirement(tokens);
         boolean withGrantOption = false;
         ResourceLimits limits = ResourceLimits.NONE;
-if (tokens.accept("WITH")) {
+        if (tokens.accept("WITH")) {
             withGrantOption = tokens.acceptSequence("GRANT", "OPTION");
             limits = withGrantOption && !isAtResourceLimit(tokens) ? limits : parseResourceLimits(tokens);
             withGrantOption |= tokens.acceptSequence("GRANT", "OPTION");
         }
         tokens.rejectUnsupported("GRANT ... ", "AS");
         return new Grant(
-                privileges,
-                selectColumns,
-                level,
-                users,
-                new AccountOptions(requireTls, limits, null),
-                withGrantOption);
+                privileges, selectColumns, level, users, new AccountOptions(requireTls, limits, null), withGrantOption);
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {
@@ -177,38 +172,43 @@ if (tokens.accept("WITH")) {
     }
 
     /** The limits for each hour must be 0, which is no limit. */
-private static ResourceLimits parseResourceLimits(TokenCursor tokens) {
-Integer maxConnectionCount = null;
-Long statementTimeoutMillis = null;
-Integer maxStatementCount = null;
+    private static ResourceLimits parseResourceLimits(TokenCursor tokens) {
+        Integer maxConnectionCount = null;
+        Long statementTimeoutMillis = null;
+        Integer maxStatementCount = null;
         do {
             String name = tokens.expectAny(
                     "MAX_USER_CONNECTIONS",
                     "MAX_QUERIES_PER_HOUR",
                     "MAX_UPDATES_PER_HOUR",
                     "MAX_CONNECTIONS_PER_HOUR",
-                    "MAX_STATEMENT_TIME", "MAX_CONCURRENT_STATEMENTS");
+                    "MAX_STATEMENT_TIME",
+                    "MAX_CONCURRENT_STATEMENTS");
             if (name.equals("MAX_USER_CONNECTIONS")) {
                 maxConnectionCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
             } else if (name.equals("MAX_CONCURRENT_STATEMENTS")) {
- maxStatementCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
- } else if (name.equals("MAX_STATEMENT_TIME")) {
- statementTimeoutMillis = parseSecondsAsMillis(tokens);
- } else if (!tokens.isAt(TokenType.INTEGER) || LiteralParser.parseLong(tokens) != 0) {
+                maxStatementCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
+            } else if (name.equals("MAX_STATEMENT_TIME")) {
+                statementTimeoutMillis = parseSecondsAsMillis(tokens);
+            } else if (!tokens.isAt(TokenType.INTEGER) || LiteralParser.parseLong(tokens) != 0) {
                 throw SqlException.unsupported("the account option " + name);
             }
         } while (isAtResourceLimit(tokens));
         return new ResourceLimits(maxConnectionCount, statementTimeoutMillis, maxStatementCount);
- }
+    }
 
- /** Rounds up, so that a tiny timeout does not become none. As in MariaDB, the maximum is a year. */
- private static long parseSecondsAsMillis(TokenCursor tokens) {
- if (!tokens.isAt(TokenType.INTEGER) && !tokens.isAt(TokenType.DECIMAL)) {
- throw tokens.createError("expected a number of seconds");
- }
- Literal seconds = (Literal) requireNonNull(LiteralParser.parseOptionalLiteral(tokens));
- return new BigDecimal(String.valueOf(seconds.value())).min(MAX_STATEMENT_SECONDS).movePointRight(3).setScale(0, RoundingMode.CEILING).longValueExact();
- }
+    /** Rounds up, so that a tiny timeout does not become none. As in MariaDB, the maximum is a year. */
+    private static long parseSecondsAsMillis(TokenCursor tokens) {
+        if (!tokens.isAt(TokenType.INTEGER) && !tokens.isAt(TokenType.DECIMAL)) {
+            throw tokens.createError("expected a number of seconds");
+        }
+        Literal seconds = (Literal) requireNonNull(LiteralParser.parseOptionalLiteral(tokens));
+        return new BigDecimal(String.valueOf(seconds.value()))
+                .min(MAX_STATEMENT_SECONDS)
+                .movePointRight(3)
+                .setScale(0, RoundingMode.CEILING)
+                .longValueExact();
+    }
 
     private static AccountOptions parseOptions(TokenCursor tokens) {
         Boolean requireTls = parseTlsRequirement(tokens);

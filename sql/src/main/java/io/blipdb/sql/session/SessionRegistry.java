@@ -147,10 +147,10 @@ final class SessionRegistry {
     }
 
     StatementSlots getStatementSlots() {
-return statementSlots;
-}
+        return statementSlots;
+    }
 
-/** Counts {@code session} for {@code account} alone, or throws error 1226. A {@code maxCount} of 0 is no limit. */
+    /** Counts {@code session} for {@code account} alone, or throws error 1226. A {@code maxCount} of 0 is no limit. */
     synchronized void countConnection(Session session, AccountIdentity account, int maxCount) {
         uncountConnection(session);
         if (maxCount > 0 && connectedAccounts.count(account) >= maxCount) {

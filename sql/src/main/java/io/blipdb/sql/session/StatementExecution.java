@@ -28,7 +28,8 @@ final class StatementExecution {
 
     /** Whether the client was told that the statement failed, while its worker was blocked. */
     private @Nullable StatementLimiter limiter;
-private boolean isAborted;
+
+    private boolean isAborted;
 
     StatementExecution(Session session, StatementRequest request) {
         this.session = session;
@@ -85,10 +86,10 @@ private boolean isAborted;
         control.startPhase(isOnWorker);
         try {
             awaitedFuture = pipeline.runStep(step);
-if (step == StatementStep.PLAN) {
-limiter = limiter == null ? StatementLimiter.create(session, request, control.canBlock()) : limiter;
-awaitedFuture = limiter == null ? null : limiter.awaitSlot();
-} else if (step == StatementStep.EXECUTE) {
+            if (step == StatementStep.PLAN) {
+                limiter = limiter == null ? StatementLimiter.create(session, request, control.canBlock()) : limiter;
+                awaitedFuture = limiter == null ? null : limiter.awaitSlot();
+            } else if (step == StatementStep.EXECUTE) {
                 step = step.getNext();
                 awaitedFuture = pipeline.runStep(step);
             }
@@ -103,9 +104,9 @@ awaitedFuture = limiter == null ? null : limiter.awaitSlot();
     /** Goes on to the next step, or starts the wait of the current one and returns false. */
     private boolean tryFinishStep(@Nullable Throwable failure) {
         if (failure == null && step == StatementStep.PLAN && timeout == null) {
-scheduleTimeout();
-}
-CompletableFuture<?> future = awaitedFuture;
+            scheduleTimeout();
+        }
+        CompletableFuture<?> future = awaitedFuture;
         if (future == null || future.state() == Future.State.SUCCESS) {
             finishStep(failure);
         } else if (control.isInterrupted()
@@ -121,7 +122,7 @@ CompletableFuture<?> future = awaitedFuture;
 
     private void finishStep(@Nullable Throwable failure) {
         awaitedFuture = null;
-        
+
         step = failure == null ? pipeline.finishStep(step) : pipeline.recover(step, Failures.unwrap(failure));
     }
 
@@ -129,9 +130,9 @@ CompletableFuture<?> future = awaitedFuture;
         long timeoutMillis = request.getPlan()
                 .getTimeoutMillis(session.getVariables().getStatementSettings().maxExecutionMillis());
         if (limiter != null) {
-timeoutMillis = limiter.limitTimeoutMillis(timeoutMillis);
-}
-if (timeoutMillis > 0) {
+            timeoutMillis = limiter.limitTimeoutMillis(timeoutMillis);
+        }
+        if (timeoutMillis > 0) {
             timeout = session.getClient()
                     .getEventLoop()
                     .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
@@ -197,9 +198,9 @@ if (timeoutMillis > 0) {
             timeout.cancel(false);
         }
         if (limiter != null) {
-limiter.releaseSlot();
-}
-replay = pipeline.reply();
+            limiter.releaseSlot();
+        }
+        replay = pipeline.reply();
         if (replay != null) {
             replay.start(this);
         }

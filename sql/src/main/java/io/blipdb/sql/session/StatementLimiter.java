@@ -16,7 +16,8 @@ final class StatementLimiter {
     private final StatementLimits limits;
     private StatementSlots.@Nullable Slot slot;
 
-    private StatementLimiter(Session session, StatementRequest request, AccountIdentity account, StatementLimits limits) {
+    private StatementLimiter(
+            Session session, StatementRequest request, AccountIdentity account, StatementLimits limits) {
         this.session = session;
         this.request = request;
         this.account = account;
@@ -25,7 +26,8 @@ final class StatementLimiter {
 
     /** Returns null if the account has no limits, or if the planned {@code request} only ends a transaction. */
     static @Nullable StatementLimiter create(Session session, StatementRequest request, boolean canBlock) {
-        Account account = session.getAccount(null, session.getEngine().getLocalCatalog().getLatest(canBlock));
+        Account account =
+                session.getAccount(null, session.getEngine().getLocalCatalog().getLatest(canBlock));
         StatementLimits limits = account.statementLimits();
         return limits == null || request.onlyEndsTransaction() || request.isRollback()
                 ? null
@@ -35,13 +37,19 @@ final class StatementLimiter {
     /** Returns the shorter of the account's timeout and {@code sessionMillis}, where 0 is none. */
     long limitTimeoutMillis(long sessionMillis) {
         long accountMillis = limits.timeoutMillis();
-        return accountMillis == 0 || sessionMillis == 0 ? Math.max(accountMillis, sessionMillis) : Math.min(accountMillis, sessionMillis);
+        return accountMillis == 0 || sessionMillis == 0
+                ? Math.max(accountMillis, sessionMillis)
+                : Math.min(accountMillis, sessionMillis);
     }
 
     /** Returns what the statement has to await before it takes a snapshot or a lock, or null. */
-    @Nullable CompletableFuture<?> awaitSlot() {
+    @Nullable
+    CompletableFuture<?> awaitSlot() {
         if (slot == null && limits.maxConcurrentCount() > 0 && request.getPlan().usesTransaction()) {
-            slot = session.getEngine().getSessions().getStatementSlots().requestSlot(account, limits.maxConcurrentCount(), mayWait());
+            slot = session.getEngine()
+                    .getSessions()
+                    .getStatementSlots()
+                    .requestSlot(account, limits.maxConcurrentCount(), mayWait());
         }
         return slot == null ? null : slot.getGrant();
     }

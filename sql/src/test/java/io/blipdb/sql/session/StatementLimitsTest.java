@@ -16,8 +16,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StatementLimitsTest {
-    private static final String WAITING_QUERY = "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%MAX_CONCURRENT_STATEMENTS'";
-    private static final String LOCK_WAIT_QUERY = "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'waiting for row lock'";
+    private static final String WAITING_QUERY =
+            "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%MAX_CONCURRENT_STATEMENTS'";
+    private static final String LOCK_WAIT_QUERY =
+            "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'waiting for row lock'";
 
     @AutoClose
     private final TestDatabase database = new TestDatabase();
@@ -37,8 +39,10 @@ class StatementLimitsTest {
         TestConnection app = connectApp();
         app.execute("SET max_execution_time = 3600000");
 
-        assertThat(app.getErrorNumber("SELECT /*+ MAX_EXECUTION_TIME(3600000) */ id FROM seats FOR UPDATE")).isEqualTo(3024);
-        assertThat(app.getErrorNumber("UPDATE seats SET buyer = 7 WHERE id = 1")).isEqualTo(3024);
+        assertThat(app.getErrorNumber("SELECT /*+ MAX_EXECUTION_TIME(3600000) */ id FROM seats FOR UPDATE"))
+                .isEqualTo(3024);
+        assertThat(app.getErrorNumber("UPDATE seats SET buyer = 7 WHERE id = 1"))
+                .isEqualTo(3024);
 
         root.execute("COMMIT");
         assertThat(root.query("SELECT buyer FROM seats")).containsExactly("0", "0");
@@ -53,8 +57,10 @@ class StatementLimitsTest {
 
         root.execute("ALTER USER app WITH MAX_STATEMENT_TIME 0");
         assertThat(root.queryRow(query)).isEqualTo(root.queryRow("SELECT '0.000', 3"));
-        assertThat(root.getErrorNumber("ALTER USER app WITH MAX_STATEMENT_TIME -1")).isEqualTo(1064);
-        assertThat(connectApp().getErrorNumber("ALTER USER app WITH MAX_CONCURRENT_STATEMENTS 0")).isEqualTo(1227);
+        assertThat(root.getErrorNumber("ALTER USER app WITH MAX_STATEMENT_TIME -1"))
+                .isEqualTo(1064);
+        assertThat(connectApp().getErrorNumber("ALTER USER app WITH MAX_CONCURRENT_STATEMENTS 0"))
+                .isEqualTo(1227);
     }
 
     @Test
@@ -73,7 +79,8 @@ class StatementLimitsTest {
         assertThat(first).failsWithin(Duration.ofMinutes(1)).withThrowableThat().withMessageContaining("interrupted");
         assertThat(second).isNotDone();
         root.execute("COMMIT");
-        assertThat(List.of(running, second)).allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)));
+        assertThat(List.of(running, second))
+                .allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)));
         assertThat(killed.query("SELECT id FROM seats")).hasSize(2);
     }
 

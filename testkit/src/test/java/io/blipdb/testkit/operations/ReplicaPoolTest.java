@@ -106,6 +106,17 @@ class ReplicaPoolTest {
     }
 
     @Test
+    void globalVariableHasReachedTheReplicasWhenSetReturns() throws Exception {
+        try (Connection writer = openConnection(member);
+                Connection reader = openConnection(reporter)) {
+            for (int value = 30_000; value < 30_020; value++) {
+                executeSql(writer, "SET GLOBAL wait_timeout = " + value);
+                assertThat(executeSql(reader, "SELECT @@GLOBAL.wait_timeout")).containsExactly(String.valueOf(value));
+            }
+        }
+    }
+
+    @Test
     void eachPortServesOnlyItsPool() throws Exception {
         for (int count = 0; count < 20; count++) {
             assertThat(queryHostname(getPoolAddress(0))).isEqualTo("replica2");

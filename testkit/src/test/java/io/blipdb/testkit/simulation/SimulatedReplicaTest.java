@@ -129,30 +129,30 @@ class SimulatedReplicaTest {
     }
 
     @ParameterizedTest
- @ValueSource(booleans = {false, true})
- void returningReplicaStaysOutsideTheViewUntilItHasCaughtUp(boolean isRestarted) {
- try (var test = new ScriptedCluster(3)) {
- SimulatedNode replica = test.addLearners(LearnerRole.REPLICA, 1).getFirst();
- Runnable resume = ProcessFaults.pauseNode(replica);
- test.runForMillis(EVICTION_MILLIS);
- View view = test.getStatus().view();
+    @ValueSource(booleans = {false, true})
+    void returningReplicaStaysOutsideTheViewUntilItHasCaughtUp(boolean isRestarted) {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode replica = test.addLearners(LearnerRole.REPLICA, 1).getFirst();
+            Runnable resume = ProcessFaults.pauseNode(replica);
+            test.runForMillis(EVICTION_MILLIS);
+            View view = test.getStatus().view();
 
- Runnable repair = ProcessFaults.stallDevice(replica.getStoreDevice());
- if (isRestarted) {
- replica.kill();
- test.cluster.startNode(replica);
- } else {
- resume.run();
- }
- test.runForMillis(3000);
+            Runnable repair = ProcessFaults.stallDevice(replica.getStoreDevice());
+            if (isRestarted) {
+                replica.kill();
+                test.cluster.startNode(replica);
+            } else {
+                resume.run();
+            }
+            test.runForMillis(3000);
 
- assertThat(test.getStatus().view()).isEqualTo(view);
- repair.run();
- test.verifyRecovery();
- }
- }
+            assertThat(test.getStatus().view()).isEqualTo(view);
+            repair.run();
+            test.verifyRecovery();
+        }
+    }
 
- @Test
+    @Test
     void removalRevokesAReplicaAndFreesItsId() {
         try (var test = new ScriptedCluster(3)) {
             SimulatedNode replica = test.addLearners(LearnerRole.REPLICA, 1).getFirst();

@@ -31,14 +31,18 @@ public sealed interface AccountStatement extends Statement {
     /** REQUIRE SSL or NONE, the limits, and ACCOUNT LOCK or UNLOCK; null means not written. */
     record AccountOptions(
             @Nullable Boolean requireTls,
-            ResourceLimits limits, @Nullable Boolean locked) {
- public static final AccountOptions NONE = new AccountOptions(null, ResourceLimits.NONE, null);
- }
+            ResourceLimits limits,
+            @Nullable Boolean locked) {
+        public static final AccountOptions NONE = new AccountOptions(null, ResourceLimits.NONE, null);
+    }
 
- /** MAX_USER_CONNECTIONS, MAX_STATEMENT_TIME and MAX_CONCURRENT_STATEMENTS; null means not written. */
- record ResourceLimits(@Nullable Integer maxConnectionCount, @Nullable Long statementTimeoutMillis, @Nullable Integer maxStatementCount) {
- public static final ResourceLimits NONE = new ResourceLimits(null, null, null);
- }
+    /** MAX_USER_CONNECTIONS, MAX_STATEMENT_TIME and MAX_CONCURRENT_STATEMENTS; null means not written. */
+    record ResourceLimits(
+            @Nullable Integer maxConnectionCount,
+            @Nullable Long statementTimeoutMillis,
+            @Nullable Integer maxStatementCount) {
+        public static final ResourceLimits NONE = new ResourceLimits(null, null, null);
+    }
 
     /** CREATE USER or, if {@code isRole}, CREATE ROLE. MariaDB has OR REPLACE, and WITH ADMIN {@code roleAdmin}. */
     record CreateUser(

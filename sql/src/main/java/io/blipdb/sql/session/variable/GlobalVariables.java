@@ -179,7 +179,7 @@ public final class GlobalVariables {
     /** Reading a variable takes no read barrier, so that monitors never wait. The writer waits instead. */
     private void awaitPropagation(long seqno) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (catalogs.manager().getSlowestAppliedSeqno() < seqno
+        while (catalogs.manager().getSlowestAppliedSeqnoWithReplicas() < seqno
                 && stopwatch.elapsed().compareTo(PROPAGATION_TIMEOUT) < 0) {
             Uninterruptibles.sleepUninterruptibly(PROPAGATION_POLL_INTERVAL);
         }
