@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * thread changes it.
  */
 public final class ChannelRegistry {
+    private static final int RECENT_CHANNEL_COUNT = 1024;
+
+    /** By the low bits of the id, which is random. It saves the apply thread the CPU cache misses of a map's nodes. */
+    private final @Nullable ChannelState[] recentChannels = new ChannelState[RECENT_CHANNEL_COUNT];
+
     private final Map<Long, ChannelState> channels = new ConcurrentHashMap<>();
     private final Map<Integer, Advertise> addressByMemberId = new ConcurrentHashMap<>();
     private volatile byte[] signingKey = {};
@@ -31,19 +36,19 @@ public final class ChannelRegistry {
 
     /** Returns whether the channel is open, and the stream is not fenced. */
     public boolean admitsStream(long channelId, int streamId) {
-        ChannelState channel = channels.get(channelId);
+        ChannelState channel = findChannel(channelId);
         return channel != null && channel.admitsCommit(streamId);
     }
 
     /** Loads what the commit of {@code tag} uses into the CPU cache. The caller must store the meaningless result. */
     public int prefetchStream(CommitTag tag) {
-        ChannelState channel = channels.get(tag.channelId());
+        ChannelState channel = findChannel(tag.channelId());
         return channel == null ? 0 : channel.prefetchStream(tag.streamId());
     }
 
     /** A stream has one request at a time, and each outcome includes the earlier commits of its request. */
     public void recordCommit(CommitTag tag) {
-        ChannelState channel = channels.get(tag.channelId());
+        ChannelState channel = findChannel(tag.channelId());
         if (channel != null) {
             channel.recordOutcome(tag.streamId(), tag.outcome());
         }
@@ -58,9 +63,12 @@ public final class ChannelRegistry {
                 }
             }
             case Fence fence -> applyFence(fence);
-            case Expire(long channelId, long fenceNumber) ->
-                channels.computeIfPresent(
-                        channelId, (_, channel) -> channel.getFence().number() == fenceNumber ? null : channel);
+            case Expire(long channelId, long fenceNumber) -> {
+                ChannelState channel = channels.get(channelId);
+                if (channel != null && channel.getFence().number() == fenceNumber) {
+                    removeChannel(channelId);
+                }
+            }
             case Advertise address -> addressByMemberId.put(address.memberId(), address);
         }
     }
@@ -123,7 +131,25 @@ public final class ChannelRegistry {
         }
         channel.applyFence(fence);
         if (fence.closesChannel()) {
-            channels.remove(fence.channelId());
+            removeChannel(fence.channelId());
         }
+    }
+
+    private @Nullable ChannelState findChannel(long channelId) {
+        ChannelState channel = recentChannels[getRecentIndex(channelId)];
+        if (channel == null || channel.getChannelId() != channelId) {
+            channel = channels.get(channelId);
+            recentChannels[getRecentIndex(channelId)] = channel;
+        }
+        return channel;
+    }
+
+    private void removeChannel(long channelId) {
+        channels.remove(channelId);
+        recentChannels[getRecentIndex(channelId)] = null;
+    }
+
+    private static int getRecentIndex(long channelId) {
+        return (int) channelId & (RECENT_CHANNEL_COUNT - 1);
     }
 }

@@ -53,6 +53,31 @@ class ChannelStateTest {
         assertThat(channel.findOutcomes(STREAM_IDS)).containsExactlyInAnyOrderEntriesOf(expected);
     }
 
+    @Property(tries = 20)
+    void outcomesOfAnySizeSurviveCompactionAndLeaveAnEarlierCaptureUnchanged(@ForAll long seed) {
+        var random = new Random(seed);
+        var channel = new ChannelState(new Fence(1, 0, 0, Set.of(), Set.of()));
+        Map<Integer, byte[]> expected = new HashMap<>();
+        for (int round = 0; round < 10; round++) {
+            CapturedState captured = channel.captureState();
+            Map<Integer, byte[]> expectedInCapture = Map.copyOf(expected);
+            for (int step = 0; step < 100; step++) {
+                int streamId = random.nextInt(40);
+                byte[] outcome = new byte[random.nextInt(random.nextInt(20) == 0 ? 10_000 : 20)];
+                random.nextBytes(outcome);
+                expected.put(streamId, outcome);
+                channel.recordOutcome(streamId, outcome);
+            }
+            var writer = new BinaryWriter(0);
+            captured.writeTo(writer);
+
+            assertThat(channel.findOutcomes(STREAM_IDS)).containsExactlyInAnyOrderEntriesOf(expected);
+            assertThat(ChannelState.readFrom(new BinaryReader(writer.toByteArray()))
+                            .findOutcomes(STREAM_IDS))
+                    .containsExactlyInAnyOrderEntriesOf(expectedInCapture);
+        }
+    }
+
     private static Set<Integer> chooseStreamIds(Random random) {
         return random.ints(random.nextInt(100), 0, STREAM_IDS.size()).boxed().collect(toSet());
     }
