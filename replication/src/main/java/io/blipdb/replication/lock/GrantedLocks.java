@@ -1,9 +1,7 @@
 package io.blipdb.replication.lock;
 
-import java.util.Arrays;
+import io.blipdb.replication.Keys;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,24 +10,16 @@ import org.jspecify.annotations.Nullable;
  * kept in order. That choice is local to a node, and affects no result.
  */
 final class GrantedLocks {
-    /** After the search for a range, its group stays ordered for this many new locks, which amortizes the sorting. */
-    private static final int ORDERED_LOCK_COUNT = 10_000;
-
-    private static final class OrderedKeys {
-        final NavigableMap<byte[], Integer> lockCountsByKey = new TreeMap<>(Arrays::compareUnsigned);
-        int remainingLockCount;
-
-        void changeCount(byte[] key, int change) {
-            lockCountsByKey.merge(key, change, (count, _) -> count + change == 0 ? null : count + change);
-        }
-    }
+    /** After the search for a range, its group stays sorted for this many new locks, which amortizes the sorting. */
+    private static final int SORTED_LOCK_COUNT = 10_000;
 
     private final HolderRegistry holders;
     private final KeyLocks keys;
     private final RangeLocks ranges = new RangeLocks();
     private final EscrowIndex escrows = new EscrowIndex();
-    private final int[] keyLockCountsByGroup = new int[RangeLocks.GROUP_COUNT];
-    private final @Nullable OrderedKeys[] orderedKeysByGroup = new OrderedKeys[RangeLocks.GROUP_COUNT];
+    private final int[] keyLockCountsByGroup = new int[RangeFilter.GROUP_COUNT];
+    private final @Nullable SortedKeys[] sortedKeysByGroup = new SortedKeys[RangeFilter.GROUP_COUNT];
+    private final int[] sortedCountdownsByGroup = new int[RangeFilter.GROUP_COUNT];
 
     GrantedLocks(int bucketCount, HolderRegistry holders) {
         this.holders = holders;
@@ -50,16 +40,14 @@ final class GrantedLocks {
 
     /** Returns false only if no lock overlaps {@code probe}. It needs no synchronization. */
     boolean mayHaveLock(Lock probe) {
-        return switch (probe.resource()) {
-            case KEY -> mayHaveLock(probe.keyspaceId(), probe.keyHash(), 0);
-            case RANGE, TABLE -> ranges.mayHaveLock(probe.keyspaceId()) || mayHaveKeyLock(probe);
-            case GLOBAL -> true;
-        };
+        return (probe.end() == null ? keys.mayHaveLock(probe.keyHash(), 0) : mayHaveKeyLock(probe))
+                || ranges.getFilter().mayOverlap(probe);
     }
 
     /** See {@link KeyLocks#mayHaveLock}. */
-    boolean mayHaveLock(int keyspaceId, int keyHash, int ignoredSlot) {
-        return keys.mayHaveLock(keyHash, ignoredSlot) || ranges.mayHaveLock(keyspaceId);
+    boolean mayHaveLock(byte[] key, int ignoredSlot) {
+        return keys.mayHaveLock(Lock.hashKey(key), ignoredSlot)
+                || ranges.getFilter().mayContainKey(Keys.getKeyspaceId(key), key);
     }
 
     /** Searches the locks of {@code holder} that cover {@code probe}. */
@@ -81,24 +69,18 @@ final class GrantedLocks {
         if (!mayHaveKeyLock(probe) || probe.flag() == LockFlag.INTENTION) {
             return false;
         }
-        OrderedKeys ordered = findOrderedKeys(probe);
-        if (ordered == null) {
+        SortedKeys sorted = findSortedKeys(probe);
+        if (sorted == null) {
             return scanKeyLocks(
                     id -> id == probe.keyspaceId() || probe.resource() == Lock.Resource.GLOBAL,
                     (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock));
         }
-        for (byte[] key :
-                ordered.lockCountsByKey.subMap(probe.key(), probe.end()).keySet()) {
-            if (keys.hasConflict(Lock.hashKey(key), probe, predicate)) {
-                return true;
-            }
-        }
-        return false;
+        return sorted.hasKeyHash(probe, keyHash -> keys.hasConflict(keyHash, probe, predicate));
     }
 
     /** Returns whether a search for {@code probe} has to traverse all locks. */
     boolean needsScan(Lock probe) {
-        return probe.end() != null && mayHaveKeyLock(probe) && findOrderedKeys(probe) == null;
+        return probe.end() != null && mayHaveKeyLock(probe) && findSortedKeys(probe) == null;
     }
 
     /** Makes the searches for ranges in the keyspace of {@code probe} fast. Table locks are too rare to need that. */
@@ -106,13 +88,11 @@ final class GrantedLocks {
         if (probe.resource() != Lock.Resource.RANGE) {
             return;
         }
-        int group = RangeLocks.getGroup(probe.keyspaceId());
-        OrderedKeys ordered = orderedKeysByGroup[group];
-        if (ordered == null) {
-            ordered = sortKeys(group);
-            orderedKeysByGroup[group] = ordered;
+        int group = RangeFilter.getGroup(probe.keyspaceId());
+        if (sortedKeysByGroup[group] == null) {
+            sortedKeysByGroup[group] = sortKeys(group);
         }
-        ordered.remainingLockCount = ORDERED_LOCK_COUNT + keyLockCountsByGroup[group];
+        sortedCountdownsByGroup[group] = SORTED_LOCK_COUNT + keyLockCountsByGroup[group];
     }
 
     /** Searches the locks on single keys, by a traversal of all holders. */
@@ -137,13 +117,13 @@ final class GrantedLocks {
         }
         keys.addLock(holder, holder.getLockCount() - 1);
         escrows.addLock(holder, lock);
-        int group = RangeLocks.getGroup(lock.keyspaceId());
+        int group = RangeFilter.getGroup(lock.keyspaceId());
         keyLockCountsByGroup[group]++;
-        OrderedKeys ordered = orderedKeysByGroup[group];
-        if (ordered != null && --ordered.remainingLockCount > 0) {
-            ordered.changeCount(lock.key(), 1);
-        } else if (ordered != null) {
-            orderedKeysByGroup[group] = null;
+        SortedKeys sorted = sortedKeysByGroup[group];
+        if (sorted != null && --sortedCountdownsByGroup[group] > 0) {
+            sorted.addKey(lock);
+        } else if (sorted != null) {
+            sortedKeysByGroup[group] = null;
         }
     }
 
@@ -177,32 +157,32 @@ final class GrantedLocks {
         if (holder.hasEscrows()) {
             escrows.removeLock(holder, holder.getLock(index));
         }
-        int group = RangeLocks.getGroup(holder.getKeyspaceId(index));
+        int group = RangeFilter.getGroup(holder.getKeyspaceId(index));
         keyLockCountsByGroup[group]--;
-        OrderedKeys ordered = orderedKeysByGroup[group];
-        if (ordered != null) {
-            ordered.changeCount(holder.getLock(index).key(), -1);
+        SortedKeys sorted = sortedKeysByGroup[group];
+        if (sorted != null) {
+            sorted.limitReleasedKeys(keyLockCountsByGroup[group]);
         }
     }
 
-    private OrderedKeys sortKeys(int group) {
-        var ordered = new OrderedKeys();
+    private SortedKeys sortKeys(int group) {
+        var sorted = new SortedKeys(keys);
         var _ = keyLockCountsByGroup[group] > 0
-                && scanKeyLocks(id -> RangeLocks.getGroup(id) == group, (_, lock) -> {
-                    ordered.changeCount(lock.key(), 1);
+                && scanKeyLocks(id -> RangeFilter.getGroup(id) == group, (_, lock) -> {
+                    sorted.addKey(lock);
                     return false;
                 });
-        return ordered;
+        return sorted;
     }
 
     private boolean mayHaveKeyLock(Lock range) {
         return range.resource() == Lock.Resource.GLOBAL
-                || keyLockCountsByGroup[RangeLocks.getGroup(range.keyspaceId())] > 0;
+                || keyLockCountsByGroup[RangeFilter.getGroup(range.keyspaceId())] > 0;
     }
 
-    private @Nullable OrderedKeys findOrderedKeys(Lock range) {
+    private @Nullable SortedKeys findSortedKeys(Lock range) {
         return range.resource() == Lock.Resource.GLOBAL
                 ? null
-                : orderedKeysByGroup[RangeLocks.getGroup(range.keyspaceId())];
+                : sortedKeysByGroup[RangeFilter.getGroup(range.keyspaceId())];
     }
 }

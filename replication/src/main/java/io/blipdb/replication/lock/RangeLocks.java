@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * nodes are immutable, so other threads can read it optimistically.
  */
 final class RangeLocks {
-    /** Keyspaces with equal ids modulo this form a group, which shares counters. */
-    static final int GROUP_COUNT = 1024;
-
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private record Entry(LockHolder holder, Lock lock, long priority) {
@@ -36,23 +33,21 @@ final class RangeLocks {
         }
     }
 
-    private final int[] lockCountsByGroup = new int[GROUP_COUNT];
-    private int globalLockCount;
+    private final RangeFilter filter = new RangeFilter();
     private long additionCount;
     private @Nullable Node root;
 
-    static int getGroup(int keyspaceId) {
-        return keyspaceId & (GROUP_COUNT - 1);
+    RangeFilter getFilter() {
+        return filter;
     }
 
     boolean mayHaveLock(int keyspaceId) {
-        return globalLockCount > 0 || lockCountsByGroup[getGroup(keyspaceId)] > 0;
+        return filter.mayHaveRange(keyspaceId);
     }
 
     /** Searches the locks that overlap {@code probe}. */
     boolean hasLock(Lock probe, LockPredicate predicate) {
-        return (mayHaveLock(probe.keyspaceId()) || probe.resource() == Lock.Resource.GLOBAL)
-                && hasLock(root, probe, predicate);
+        return filter.mayOverlap(probe) && hasLock(root, probe, predicate);
     }
 
     boolean hasConflict(Lock probe, LockPredicate predicate) {
@@ -62,20 +57,12 @@ final class RangeLocks {
     void addLock(LockHolder holder, Lock lock) {
         long hash = ++additionCount * HASH_MULTIPLIER;
         root = addEntry(root, new Entry(holder, lock, (hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER));
-        changeCount(lock, 1);
+        filter.changeCount(lock, 1);
     }
 
     void removeLock(LockHolder holder, Lock lock) {
         root = removeEntry(root, holder, lock);
-        changeCount(lock, -1);
-    }
-
-    private void changeCount(Lock lock, int change) {
-        if (lock.resource() == Lock.Resource.GLOBAL) {
-            globalLockCount += change;
-        } else {
-            lockCountsByGroup[getGroup(lock.keyspaceId())] += change;
-        }
+        filter.changeCount(lock, -1);
     }
 
     private static boolean hasLock(@Nullable Node node, Lock probe, LockPredicate predicate) {

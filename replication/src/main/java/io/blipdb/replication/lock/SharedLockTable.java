@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
@@ -97,8 +96,7 @@ final class SharedLockTable {
             return access.kind().needsLock();
         }
         return (access.kind().needsLock() || access.kind() == AccessKind.REFERENCE)
-                && rules.granted()
-                        .mayHaveLock(Keys.getKeyspaceId(access.key()), Lock.hashKey(access.key()), committerSlot);
+                && rules.granted().mayHaveLock(access.key(), committerSlot);
     }
 
     /** Returns whether a commit of {@code access} would fail the holder of a lock. */

@@ -1,0 +1,102 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.storage.index.SearchKey;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/**
+ * Finds the hashes of the locked keys in a range: a sorted array, followed by a short unsorted tail. A grant appends to the
+ * tail, and a release changes nothing. A merge of the two parts drops the keys that are no longer locked.
+ */
+final class SortedKeys {
+    private static final int MIN_TAIL_LENGTH = 64;
+
+    /** A search reads the tail, and a merge all keys. A tail of this many times the root of their count balances the two. */
+    private static final int TAIL_LENGTH_FACTOR = 12;
+
+    /** Bounds what the entry of a released key retains. */
+    private static final int MAX_KEY_BYTES = 256;
+
+    /** {@code high} and {@code low} are those of a {@link SearchKey}, and spare most comparisons the load of {@code key}. */
+    private record Entry(long high, long low, byte[] key, int keyHash) implements Comparable<Entry> {
+        static Entry of(byte[] key, int keyHash) {
+            var prefix = SearchKey.of(key.length <= MAX_KEY_BYTES ? key : Arrays.copyOf(key, MAX_KEY_BYTES));
+            return new Entry(prefix.high(), prefix.low(), prefix.bytes(), keyHash);
+        }
+
+        @Override
+        public int compareTo(Entry other) {
+            int order = high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);
+            order = order != 0 ? order : Arrays.compareUnsigned(key, other.key);
+            return order != 0 ? order : Integer.compare(keyHash, other.keyHash);
+        }
+    }
+
+    private final KeyLocks locks;
+    private Entry[] entries = new Entry[MIN_TAIL_LENGTH];
+    private int sortedCount;
+    private int entryCount;
+
+    /** With fewer locks than this, most entries are those of released keys. */
+    private int minLockCount;
+
+    SortedKeys(KeyLocks locks) {
+        this.locks = locks;
+    }
+
+    /** Searches the hashes of the keys in {@code range}. It may repeat one, and add those of other or released keys. */
+    boolean hasKeyHash(Lock range, IntPredicate predicate) {
+        Entry first = Entry.of(range.key(), Integer.MIN_VALUE);
+        Entry last = Entry.of(range.getExclusiveEnd(), Integer.MAX_VALUE);
+        int searchResult = Arrays.binarySearch(entries, 0, sortedCount, first);
+        for (int index = Math.max(searchResult, ~searchResult); index < sortedCount; index++) {
+            if (entries[index].compareTo(last) > 0) {
+                break;
+            }
+            if (predicate.test(entries[index].keyHash)) {
+                return true;
+            }
+        }
+        return Arrays.stream(entries, sortedCount, entryCount)
+                .filter(entry -> entry.compareTo(first) >= 0 && entry.compareTo(last) <= 0)
+                .mapToInt(Entry::keyHash)
+                .distinct()
+                .anyMatch(predicate);
+    }
+
+    /** {@code lock} is in the {@link KeyLocks} already. */
+    void addKey(Lock lock) {
+        if (entryCount == entries.length) {
+            mergeTail();
+        }
+        entries[entryCount++] = Entry.of(lock.key(), lock.keyHash());
+    }
+
+    /** Follows a release, which has left {@code lockCount} locks. */
+    void limitReleasedKeys(int lockCount) {
+        if (lockCount < minLockCount) {
+            mergeTail();
+            minLockCount = lockCount / 4;
+        }
+    }
+
+    private void mergeTail() {
+        Entry[] kept = new Entry[entryCount];
+        int keptCount = 0;
+        for (int index = 0; index < entryCount; index++) {
+            if (locks.mayHaveLock(entries[index].keyHash, 0)) {
+                kept[keptCount++] = entries[index];
+            }
+        }
+        Arrays.sort(kept, 0, keptCount);
+        entries = new Entry[keptCount + Math.max(MIN_TAIL_LENGTH, TAIL_LENGTH_FACTOR * (int) Math.sqrt(keptCount))];
+        entryCount = 0;
+        for (int index = 0; index < keptCount; index++) {
+            if (index == 0 || kept[index].compareTo(kept[index - 1]) != 0) {
+                entries[entryCount++] = kept[index];
+            }
+        }
+        sortedCount = entryCount;
+        minLockCount = (sortedCount - MIN_TAIL_LENGTH) / 4;
+    }
+}
