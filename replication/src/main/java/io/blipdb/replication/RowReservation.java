@@ -24,6 +24,9 @@ public interface RowReservation extends AutoCloseable {
     /** Returns whether the row {@code key} is skipped whatever its values are, so that it need not be loaded. */
     boolean isSkipped(byte[] key);
 
+    /** Follows a skipped row. Returns true if all further rows of {@code keyspaceId} are skipped too. */
+    boolean skipsAllRows(int keyspaceId);
+
     /** Takes the next {@code row} that passes the filter, in result order. Returns false once it has enough. */
     boolean offerRow(byte[] key, Object row);
 

@@ -399,6 +399,11 @@ public final class LockManager {
                 Long.MAX_VALUE);
     }
 
+    /** Returns whether {@code owner}, or the earlier attempt that it is to take over, holds a lock that matches. */
+    public boolean hasAttemptWithLock(LockOwner owner, Predicate<Lock> predicate) {
+        return table.hasAttempt(owner.id, owner.identity, holder -> holder.findLock(predicate) != null);
+    }
+
     public List<Lock> listHeldLocks(LockOwner owner) {
         return table.listLocks(owner.id);
     }

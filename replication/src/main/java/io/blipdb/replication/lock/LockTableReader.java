@@ -94,6 +94,15 @@ record LockTableReader(SharedLockTable table) {
         });
     }
 
+    /** Like {@link #hasHolder}, but it prefers an earlier attempt of {@code identity}. */
+    boolean hasAttempt(long transactionId, OwnerIdentity identity, Predicate<LockHolder> predicate) {
+        return table.readOptimistically(current -> {
+            LockHolder earlier = findEarlierAttempt(current, identity);
+            LockHolder holder = earlier != null ? earlier : current.findHolder(transactionId);
+            return holder != null && predicate.test(holder);
+        });
+    }
+
     List<Lock> listLocks(long transactionId) {
         return readTable(current -> {
             LockHolder holder = current.findHolder(transactionId);

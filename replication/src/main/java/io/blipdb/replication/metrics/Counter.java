@@ -24,6 +24,8 @@ public enum Counter {
     REVOKED_LOCK_HOLDERS,
     /** The rows that SKIP LOCKED reads have loaded and requested. A shared scan counts once. */
     SKIP_LOCKED_CANDIDATES,
+    /** The index entries that their scans have passed without loading a row. */
+    SKIPPED_LOCKED_ROWS,
     /** Reads that waited for an update lock, or for the snapshot that follows it. */
     UPDATE_LOCK_WAITS,
     DEADLOCKS,

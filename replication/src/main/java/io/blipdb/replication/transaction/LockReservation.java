@@ -84,6 +84,11 @@ final class LockReservation implements RowReservation {
     }
 
     @Override
+    public boolean skipsAllRows(int keyspaceId) {
+        return turns.isMoveWithoutRows(keyspaceId);
+    }
+
+    @Override
     public boolean offerRow(byte[] key, Object row) {
         Lock lock = statement.chooseReadLock(Access.ofKey(kind, key, ColumnMask.ALL));
         Availability availability = getAvailability(lock);
@@ -133,6 +138,7 @@ final class LockReservation implements RowReservation {
 
     @Override
     public void close() {
+        turns.recordSkippedRows(skippedCount);
         if (turn != null) {
             turn.suspendScan();
         }

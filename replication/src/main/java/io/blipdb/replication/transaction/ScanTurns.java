@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.LockPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Keys;
@@ -124,6 +125,16 @@ final class ScanTurns {
     boolean isUnavailable(Lock lock, long seqno) {
         return manager.getAvailability(settings.getLockOwner(), lock) == Availability.UNAVAILABLE
                 || services.appliedState().getWindow().hasConflict(lock.toAccess(), seqno);
+    }
+
+    /** The replay of a move skips every row that it does not hold. Its original may commit, and release them, at any time. */
+    boolean isMoveWithoutRows(int keyspaceId) {
+        return settings.getPolicy().replay() == LockPolicy.Replay.MOVE
+                && !manager.hasAttemptWithLock(settings.getLockOwner(), lock -> lock.keyspaceId() == keyspaceId);
+    }
+
+    void recordSkippedRows(int rowCount) {
+        services.counters().add(Counter.SKIPPED_LOCKED_ROWS, rowCount);
     }
 
     int getSpareCount() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.scan;
 
+import io.blipdb.replication.Keys;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.ColumnMask;
@@ -151,9 +152,17 @@ public record IndexScan(
         try (cursor) {
             skipper.skipEntries(cursor, context);
             while (cursor.next()) {
-                if (reservation != null && reservation.isSkipped(readPrimaryKey(cursor))) {
-                    context.countWork(RowWork.SCANNED);
-                } else if (loadEntry(cursor, frame, context) && !consumer.acceptRow()) {
+                if (reservation != null) {
+                    byte[] key = readPrimaryKey(cursor);
+                    if (reservation.isSkipped(key)) {
+                        if (reservation.skipsAllRows(Keys.getKeyspaceId(key))) {
+                            break;
+                        }
+                        context.countWork(RowWork.SCANNED);
+                        continue;
+                    }
+                }
+                if (loadEntry(cursor, frame, context) && !consumer.acceptRow()) {
                     return false;
                 }
             }
