@@ -408,8 +408,10 @@ final class TransactionData {
 
     void releaseResources() {
         if (table != null) {
+            // A transaction that ends in a replay was about to write, and one of its responses has differed.
             updateLocks.recordOutcome(
-                    table.getAccesses(), lastAdvance != null && lastAdvance.isCompletedExceptionally());
+                    table.getAccesses(),
+                    getPolicy().isReplay() || (lastAdvance != null && lastAdvance.isCompletedExceptionally()));
         }
         services.memoryBudget().releaseReservation(reservedBytes);
         reservedBytes = 0;
