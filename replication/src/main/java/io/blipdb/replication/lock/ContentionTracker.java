@@ -36,7 +36,9 @@ public final class ContentionTracker {
     private final SequencedMap<RowKey, KeyStatistics> statistics = new LinkedHashMap<>(16, 0.75f, true);
 
     private final Map<RowKey, Long> contendedSinceNanosByKey = new ConcurrentHashMap<>();
-    private final Cache<RowKey, Boolean> observedCounters;
+
+    /** Has no entry for a counter of which this node knows neither. */
+    private final Cache<RowKey, Boolean> isObservedByCounter;
 
     /** Caffeine rounds access times by up to 1 s, so its expiry only removes entries that are already cold. */
     private final Cache<RowKey, AtomicLong> lastUseNanosByHotCounter;
@@ -54,7 +56,7 @@ public final class ContentionTracker {
                 .ticker(ticker::read)
                 .expireAfterAccess(Duration.ofNanos(2 * CONTENDED_NANOS))
                 .build();
-        this.observedCounters = Caffeine.newBuilder()
+        this.isObservedByCounter = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(MAX_KEY_COUNT)
                 .ticker(ticker::read)
@@ -80,14 +82,24 @@ public final class ContentionTracker {
         }
     }
 
-    /** Records that a transaction has read the result of its own delta, as it does with a sequence number. */
+    /** Records that a transaction has read the result of its own increment, as it does with a sequence number. */
     public void recordObservedCounter(byte[] key) {
-        observedCounters.put(new RowKey(key), true);
+        isObservedByCounter.put(new RowKey(key), true);
     }
 
     /** An observed counter takes no deltas, since their holders would deadlock on the upgrade to EXCLUSIVE. */
     public boolean isObservedCounter(byte[] key) {
-        return observedCounters.getIfPresent(new RowKey(key)) != null;
+        return Boolean.TRUE.equals(isObservedByCounter.getIfPresent(new RowKey(key)));
+    }
+
+    /** Records that a transaction with an increment of {@code key} has ended, after any {@link #recordObservedCounter}. */
+    public void recordCounterUse(byte[] key) {
+        isObservedByCounter.asMap().putIfAbsent(new RowKey(key), false);
+    }
+
+    /** Returns whether the counter is hot, and a transaction has shown that it is not observed. */
+    public boolean takesDeltas(byte[] key) {
+        return Boolean.FALSE.equals(isObservedByCounter.getIfPresent(new RowKey(key))) && isHotCounter(key);
     }
 
     /** Returns whether transactions have queued for the counter {@code key}, and have used it without a pause since. */

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RestartStatementException;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -566,6 +568,17 @@ public final class LockManager {
         implicitLocks.releaseAll(owner);
         return sendRequest(
                 owner, List.of(), id -> new LockCommand.Release(owner.id, id), LockPurpose.INSTANT, Long.MAX_VALUE);
+    }
+
+    /**
+     * Fails the current request of {@code owner} with a {@link RestartStatementException} if it is in a queue while {@code
+     * condition} holds. Each tick tests that under the monitor.
+     */
+    public void restartWaitWhen(LockOwner owner, BooleanSupplier condition) {
+        LockOwner.Wait wait = owner.wait;
+        if (wait != null) {
+            wait.restartCondition = condition;
+        }
     }
 
     /** Cancels the wait of a statement that was abandoned, if there is one. */

@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import java.util.function.BooleanSupplier;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class LockOwner {
 
         /** Whether a late grant is requested again. */
         boolean isRepeatable;
+
+        /** See {@link LockManager#restartWaitWhen}. */
+        volatile BooleanSupplier restartCondition = () -> false;
 
         @Nullable
         TransactionException failure;

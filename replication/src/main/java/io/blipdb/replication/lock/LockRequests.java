@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RestartStatementException;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionException;
@@ -304,6 +305,8 @@ final class LockRequests {
                             owner,
                             new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded"),
                             completions);
+                } else if (wait.restartCondition.getAsBoolean()) {
+                    failWait(owner, new RestartStatementException(CompletableFuture.completedFuture(null)), completions);
                 }
             }
         }
@@ -401,7 +404,7 @@ final class LockRequests {
         }
     }
 
-    private void failWait(LockOwner owner, TransactionException failure, CompletionBatch completions) {
+    private void failWait(LockOwner owner, RuntimeException failure, CompletionBatch completions) {
         if (owner.wait != null) {
             endWait(owner, failure, completions);
             sendCommand(owner, new LockCommand.CancelWait(owner.id));
@@ -409,7 +412,7 @@ final class LockRequests {
         }
     }
 
-    private static void endWait(LockOwner owner, @Nullable TransactionException failure, CompletionBatch completions) {
+    private static void endWait(LockOwner owner, @Nullable RuntimeException failure, CompletionBatch completions) {
         Wait wait = owner.wait;
         if (wait != null) {
             owner.wait = null;

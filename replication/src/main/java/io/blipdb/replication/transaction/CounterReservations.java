@@ -43,17 +43,19 @@ final class CounterReservations {
     private final DeltaEvaluator evaluator;
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
+    private final CounterQueue queue;
     private final Map<Lock, Integer> writeIndexesByLock = new LinkedHashMap<>();
 
     /** The reservations whose deltas were rolled back. The next execution of their statement may use them again. */
     private final Set<Lock> unusedLocks = new LinkedHashSet<>();
 
-    CounterReservations(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
-        this.services = services;
+    CounterReservations(TransactionData data) {
+        this.services = data.getServices();
+        this.queue = new CounterQueue(data);
         this.manager = services.locks();
         this.evaluator = services.deltaEvaluator();
-        this.settings = settings;
-        this.snapshot = snapshot;
+        this.settings = data.getSettings();
+        this.snapshot = data.getSnapshot();
     }
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
@@ -64,7 +66,13 @@ final class CounterReservations {
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
     boolean isHotCounter(byte[] key) {
-        return services.contention().isHotCounter(key) || manager.hasReservations(key) || sharesCounter(key);
+        boolean isHot = services.contention().isHotCounter(key) || manager.hasReservations(key) || sharesCounter(key);
+        queue.recordIncrement(key, isHot);
+        return isHot;
+    }
+
+    CounterQueue getQueue() {
+        return queue;
     }
 
     /** Returns whether the transaction holds only the increment lock of {@code key}. An upgrade would pass other holders. */
@@ -212,7 +220,7 @@ final class CounterReservations {
                     settings.getPolicy().kind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
                     owner, locks, locks.subList(0, 1), purpose, settings.getLockWaitTimeoutNanos());
-            return continueAfter(grant == null ? null : snapshot.recordBarrier(grant), this::checkAllReservations);
+            return continueAfter(grant == null ? null : snapshot.recordBarrier(queue.watchRequest(grant)), this::checkAllReservations);
         }
 
         /** Far from the guard, the order of the reservations does not matter. */

@@ -412,7 +412,11 @@ final class LockAcquisition {
         }
         CompletableFuture<@Nullable Void> wait =
                 manager.acquireLocks(owner, locks, keys, releasedLocks, purpose, timeoutNanos);
-        return wait == null ? null : restarts.recordBarrier(wait);
+        if (wait == null) {
+            return null;
+        }
+        CounterQueue counterQueue = isExecuting ? null : data.findCounterQueue();
+        return restarts.recordBarrier(counterQueue == null ? wait : counterQueue.watchRequest(wait));
     }
 
     /** A request that queues holds its earlier locks until its timeout is known, and a client could close a cycle. */

@@ -102,9 +102,15 @@ final class TransactionData {
 
     CounterReservations getReservations() {
         if (reservations == null) {
-            reservations = new CounterReservations(services, settings, snapshot);
+            reservations = new CounterReservations(this);
         }
         return reservations;
+    }
+
+    /** Returns null if the transaction has incremented no counter. */
+    @Nullable
+    CounterQueue findCounterQueue() {
+        return reservations == null ? null : reservations.getQueue();
     }
 
     UpdateLocks getUpdateLocks() {
@@ -413,6 +419,9 @@ final class TransactionData {
                     table.getAccesses(),
                     getPolicy().isReplay() || (lastAdvance != null && lastAdvance.isCompletedExceptionally()));
         }
+        if (reservations != null && !getPolicy().isReplay()) {
+            reservations.getQueue().recordEnd();
+        }
         services.memoryBudget().releaseReservation(reservedBytes);
         reservedBytes = 0;
     }
@@ -523,6 +532,9 @@ final class TransactionData {
     private byte @Nullable [] resolveWrite(Write write, long columnMask) {
         GuardedDelta delta = write.delta();
         if (delta == null) {
+            if (reservations != null) {
+                reservations.getQueue().recordRead(write, columnMask);
+            }
             return write.value();
         }
         if ((write.access().columnMask() & columnMask) != 0) {

@@ -1,0 +1,105 @@
+package io.blipdb.replication.transaction;
+
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.ConflictWindow;
+import java.util.function.BooleanSupplier;
+import io.blipdb.replication.lock.ContentionTracker;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a transaction's wait for a counter's row once that wait has no use. When a sale opens, all buyers queue for the row before
+ * it is hot. The first of them on each node to end shows whether they read the counter afterwards. If they do not, the others
+ * leave the queue and take deltas. Those that have read it before fail at its first change, and do not each take a turn for that.
+ */
+final class CounterQueue {
+    private final TransactionData data;
+    private final ContentionTracker contention;
+
+    /** The counter of the transaction's latest increment. */
+    private byte @Nullable [] counterKey;
+
+    /** Whether that increment has yet to request its lock. */
+    private boolean isPending;
+
+    private boolean isCold;
+
+    CounterQueue(TransactionData data) {
+        this.data = data;
+        this.contention = data.getServices().contention();
+    }
+
+    void recordIncrement(byte[] key, boolean isHot) {
+        counterKey = key;
+        isPending = true;
+        isCold = !isHot;
+    }
+
+    /** Returns a future like {@code wait}, the current request, which may also restart the statement before the grant. */
+    CompletableFuture<@Nullable Void> watchRequest(CompletableFuture<@Nullable Void> wait) {
+        byte[] key = counterKey;
+        if (!isPending || key == null || !data.getStatementLocks().getRestarts().isAllowed()) {
+            return wait;
+        }
+        isPending = false;
+        Access read = findEarlierRead(key);
+        if (read == null && !isCold) {
+            return wait;
+        }
+        boolean awaitsDeltas = isCold;
+        ConflictWindow window = data.getServices().appliedState().getWindow();
+        long seqno = data.getSnapshot().getCurrent().getSeqno();
+        BooleanSupplier isOutdated = () -> read != null && window.hasConflict(read, seqno);
+        data.getServices()
+                .locks()
+                .restartWaitWhen(
+                        data.getSettings().getLockOwner(),
+                        () -> isOutdated.getAsBoolean() || (awaitsDeltas && contention.takesDeltas(key)));
+        CompletableFuture<@Nullable Void> end = wait.exceptionallyCompose(failure ->
+                failure instanceof RestartStatementException
+                        ? ReplicatedTransaction.COMPLETED
+                        : CompletableFuture.<@Nullable Void>failedFuture(failure));
+        return data.getSnapshot().continueAfter(end, () -> {
+            if (!wait.isCompletedExceptionally()) {
+                return end;
+            }
+            throw isOutdated.getAsBoolean()
+                    ? data.restartOnLatestSnapshot()
+                    : new RestartStatementException(ReplicatedTransaction.COMPLETED);
+        });
+    }
+
+    /** Records a read of {@code columnMask} in the row that {@code write} has locked and changed. */
+    void recordRead(Write write, long columnMask) {
+        StatementKind kind = data.getPolicy().kind();
+        if ((kind == StatementKind.QUERY || kind == StatementKind.CONTENDED_QUERY)
+                && (write.access().columnMask() & columnMask) != 0
+                && Arrays.equals(counterKey, write.entry().key)
+                && contention.isContended(write.entry().key)) {
+            contention.recordObservedCounter(write.entry().key);
+        }
+    }
+
+    /** Follows the transaction's last statement. */
+    void recordEnd() {
+        if (counterKey != null && contention.isContended(counterKey)) {
+            contention.recordCounterUse(counterKey);
+        }
+    }
+
+    /** Returns null during a replay, whose transaction may hold what it has read. */
+    private @Nullable Access findEarlierRead(byte[] key) {
+        if (data.getPolicy().isReplay()) {
+            return null;
+        }
+        for (Access access : data.getTable().getEarlierAccesses()) {
+            if (access.kind().isColumnRead() && access.end() == null && Arrays.equals(access.key(), key)) {
+                return access;
+            }
+        }
+        return null;
+    }
+}
