@@ -15,11 +15,22 @@ public enum LockFlag {
     /** Like WAIT_ONLY, on a table. It waits for the table locks that would exclude a row lock of its mode. */
     INTENTION,
     /** A shared lock that keeps its key absent, like InnoDB's gap lock. Only an insert or a table lock waits for it. */
-    ABSENT;
+    ABSENT,
+    /**
+     * Like PREEMPTIBLE, but its holder's node may answer a write at any time, so nobody preempts it. It is its holder's only
+     * lock, and lasts until that one's next request. A request for the same lock without a flag replaces it, and any other
+     * makes it preemptible.
+     */
+    TENTATIVE;
 
     /** Returns whether a lock with this flag can stand for one with {@code other}. */
     boolean covers(LockFlag other) {
-        return this == other || (this != PREEMPTIBLE && this != ABSENT && other != INSERTED && other != ABSENT);
+        return this == other || (!isUpdateLock() && this != ABSENT && other != INSERTED && other != ABSENT);
+    }
+
+    /** Returns whether the table knows of no more than a plain read behind the lock. */
+    boolean isUpdateLock() {
+        return this == PREEMPTIBLE || this == TENTATIVE;
     }
 
     boolean endsAtGrant() {

@@ -1,7 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.RestartStatementException;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,6 +11,7 @@ import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
 import io.blipdb.replication.LockWait;
+import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -220,6 +220,33 @@ public final class LockManager {
             }
             return true;
         }
+    }
+
+    /**
+     * Precedes the request of a statement for {@code locks}. A {@link LockFlag#TENTATIVE} lock of {@code owner} on a row that
+     * they lock exclusively counts as granted from now on. A copy tells the table after its takeover.
+     */
+    public void settleTentativeLock(LockOwner owner, List<Lock> locks) {
+        Lock tentative = owner.hasSentCommand || owner.isCopy ? findTentativeLock(owner) : null;
+        if (tentative == null) {
+            return;
+        }
+        Lock promoted = tentative.withFlag(LockFlag.NONE);
+        boolean isNeeded = locks.stream()
+                .anyMatch(lock -> promoted.covers(lock) && lock.mode().includes(RowLockMode.EXCLUSIVE));
+        synchronized (this) {
+            // Any command in flight has settled or released the lock.
+            if (owner.pendingCommandCount > 0 || !tentative.equals(findTentativeLock(owner))) {
+                return;
+            }
+            if (isNeeded) {
+                owner.promotedLock = promoted;
+            }
+            if (!owner.isCopy) {
+                requests.publishLocks(owner, isNeeded ? List.of(promoted) : List.of());
+            }
+        }
+        outbox.flushCommands();
     }
 
     /** Requests {@code locks} without a wait. A copy does so after its takeover. */
@@ -524,10 +551,12 @@ public final class LockManager {
     /** See {@link io.blipdb.replication.LockOwnership#adoptLocks}. */
     public @Nullable CompletableFuture<@Nullable Void> adoptLocks(LockOwner owner) {
         if (!table.hasEarlierAttempt(owner.identity)) {
+            owner.promotedLock = null;
             requestWeakLocks(owner, List.of(), LockPurpose.PROGRESS);
             return null;
         }
-        return sendTakeover(owner, LockPurpose.PROGRESS)
+        // A tentative lock has to expire on this node too.
+        return sendTakeover(owner, findTentativeLock(owner) == null ? LockPurpose.PROGRESS : LockPurpose.UPDATE_LOCK)
                 .exceptionallyCompose(failure ->
                         failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_LOST
                                 ? CompletableFuture.<@Nullable Void>completedFuture(null)
@@ -795,6 +824,10 @@ public final class LockManager {
 
     /** Returns whether {@code owner} can rely on {@code lock}. A copy relies on the locks of its original. */
     public boolean isHeld(LockOwner owner, Lock lock) {
+        Lock promotedLock = owner.promotedLock;
+        if (promotedLock != null && promotedLock.covers(lock) && owner.pendingReleaseCount.get() == 0) {
+            return true;
+        }
         if (owner.isCopy) {
             return table.isHeldByEarlierAttempt(owner.identity, lock);
         }
@@ -812,13 +845,22 @@ public final class LockManager {
                 : CompletableFuture.<@Nullable Void>failedFuture(new TransactionException(Reason.DISK_FULL, message));
     }
 
+    private @Nullable Lock findTentativeLock(LockOwner owner) {
+        return table.findTentativeLock(owner.id, owner.identity);
+    }
+
     private CompletableFuture<@Nullable Void> sendTakeover(LockOwner owner, LockPurpose purpose) {
-        return sendRequest(
+        CompletableFuture<@Nullable Void> takeover = sendRequest(
                 owner,
                 List.of(),
                 id -> new LockCommand.TakeOver(owner.id, id, owner.identity),
                 purpose,
                 Long.MAX_VALUE);
+        Lock promotedLock = owner.promotedLock;
+        if (promotedLock != null) {
+            changeRequests(_ -> requests.publishLocks(owner, List.of(promotedLock)));
+        }
+        return takeover;
     }
 
     /** The request follows the conversion of the implicit locks on {@code keys}. */

@@ -1,12 +1,12 @@
 package io.blipdb.replication.lock;
 
-import java.util.function.BooleanSupplier;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +60,9 @@ public final class LockOwner {
     /** When its update lock was granted, while that is its only explicit lock; otherwise null. */
     @Nullable
     Long updateLockNanos;
+
+    /** What its {@link LockFlag#TENTATIVE} lock has become, until the table knows that. */
+    volatile @Nullable Lock promotedLock;
 
     boolean isEnded;
     volatile boolean hasSentCommand;

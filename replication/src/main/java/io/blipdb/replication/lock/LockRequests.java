@@ -1,8 +1,8 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.RestartStatementException;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.lock.LockOwner.Wait;
@@ -172,6 +172,9 @@ final class LockRequests {
             pendingMaintenanceCount--;
             return;
         }
+        if (!command.locks().isEmpty() && command.locks().getFirst().equals(owner.promotedLock)) {
+            owner.promotedLock = null;
+        }
         if (command.releasesLocks()) {
             owner.pendingReleaseCount.decrementAndGet();
         }
@@ -232,6 +235,12 @@ final class LockRequests {
                 if (wait != null && wait.requestId == refusal.requestId()) {
                     owner.tableWait = refusal.tableWait();
                     answerRequest(owner, refusal.requestId(), null);
+                }
+            }
+            case LockEvent.Undecided refusal -> {
+                Wait wait = owner.wait;
+                if (wait != null && wait.requestId == refusal.requestId()) {
+                    repeatRequest(owner);
                 }
             }
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
@@ -306,7 +315,8 @@ final class LockRequests {
                             new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded"),
                             completions);
                 } else if (wait.restartCondition.getAsBoolean()) {
-                    failWait(owner, new RestartStatementException(CompletableFuture.completedFuture(null)), completions);
+                    failWait(
+                            owner, new RestartStatementException(CompletableFuture.completedFuture(null)), completions);
                 }
             }
         }
@@ -405,9 +415,15 @@ final class LockRequests {
     }
 
     private void failWait(LockOwner owner, RuntimeException failure, CompletionBatch completions) {
-        if (owner.wait != null) {
+        Wait wait = owner.wait;
+        if (wait != null) {
             endWait(owner, failure, completions);
-            sendCommand(owner, new LockCommand.CancelWait(owner.id));
+            // An update lock that is granted meanwhile would never expire. Its transaction has no other lock.
+            sendCommand(
+                    owner,
+                    wait.purpose == LockPurpose.UPDATE_LOCK
+                            ? new LockCommand.Release(owner.id, 0)
+                            : new LockCommand.CancelWait(owner.id));
             requestWeakLocks(owner, true);
         }
     }

@@ -53,6 +53,7 @@ final class LockScheduler {
 
     void acquireLocks(LockHolder holder, LockCommand.Acquire request) {
         cancelWait(holder);
+        settleTentativeLock(holder, request.locks());
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && !holder.hasLocks();
         acquireEach(holder, capacity.fitRequest(holder, request.locks()), request.releasedLocks());
@@ -61,6 +62,7 @@ final class LockScheduler {
     /** Returns the answer. {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
     LockEvent takeAvailableLocks(
             LockHolder holder, LockCommand.TryAcquire request, BiPredicate<Access, Long> changedSince) {
+        settleTentativeLock(holder, request.locks());
         long id = holder.transactionId;
         int grantedCount = 0;
         boolean lacksCapacity = false;
@@ -76,6 +78,9 @@ final class LockScheduler {
             Lock tableWait = rules.findTableWait(holder, lock);
             if (tableWait != null && !rules.isUnavailable(id, lock)) {
                 return new LockEvent.TableLocked(id, request.requestId(), tableWait);
+            }
+            if (rules.isUndecided(id, lock) && !changedSince.test(lock.toAccess(), request.sinceSeqno())) {
+                return new LockEvent.Undecided(id, request.requestId());
             }
             boolean isAvailable = !rules.mayHaveLock(lock)
                     || (passesScans ? tryPreemptLocks(id, lock) : !rules.hasConflict(id, lock));
@@ -271,6 +276,16 @@ final class LockScheduler {
         return true;
     }
 
+    /** See {@link LockFlag#TENTATIVE}. The request that was granted the lock may be repeated. */
+    private void settleTentativeLock(LockHolder holder, List<Lock> requestedLocks) {
+        Lock held = holder.hasLocks() ? holder.getLock(0) : null;
+        if (held != null && held.flag() == LockFlag.TENTATIVE && !requestedLocks.equals(List.of(held))) {
+            Lock promoted = held.withFlag(LockFlag.NONE);
+            releaseIndexes(holder, index -> index == 0);
+            addLock(holder, requestedLocks.equals(List.of(promoted)) ? promoted : held.withFlag(LockFlag.PREEMPTIBLE));
+        }
+    }
+
     /** A transaction requests such a lock only as its first. */
     private void releasePreemptibleLock(LockHolder holder) {
         if (holder.hasLocks() && holder.getLock(0).flag() == LockFlag.PREEMPTIBLE) {
@@ -324,10 +339,12 @@ final class LockScheduler {
     }
 
     private void grantLock(LockHolder holder, Lock lock) {
-        if (!holder.hasLocks()) {
+        boolean isFirst = !holder.hasLocks();
+        if (isFirst) {
             holder.firstGrantSeqno = seqno;
         }
         holder.grantSeqno = seqno;
-        addLock(holder, lock);
+        // The holder may have taken over the locks of an earlier attempt.
+        addLock(holder, lock.flag() == LockFlag.TENTATIVE && !isFirst ? lock.withFlag(LockFlag.PREEMPTIBLE) : lock);
     }
 }

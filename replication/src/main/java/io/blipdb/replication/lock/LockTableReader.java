@@ -64,7 +64,10 @@ record LockTableReader(SharedLockTable table) {
     /** See {@link LockManager#listWriteLocks}. */
     List<Lock> listWriteLocks(long transactionId, List<Lock> reads) {
         Set<Lock> locks = new LinkedHashSet<>();
-        visitConflicts(transactionId, reads, (_, lock) -> lock.flag() == LockFlag.NONE && locks.add(lock));
+        visitConflicts(
+                transactionId,
+                reads,
+                (_, lock) -> (lock.flag() == LockFlag.NONE || lock.flag() == LockFlag.TENTATIVE) && locks.add(lock));
         return List.copyOf(locks);
     }
 
@@ -101,6 +104,20 @@ record LockTableReader(SharedLockTable table) {
             LockHolder holder = earlier != null ? earlier : current.findHolder(transactionId);
             return holder != null && predicate.test(holder);
         });
+    }
+
+    /** Returns the {@link LockFlag#TENTATIVE} lock of the holder that {@link #hasAttempt} tests, or null. */
+    @Nullable
+    Lock findTentativeLock(long transactionId, OwnerIdentity identity) {
+        Lock[] firstLock = new Lock[1];
+        boolean isTentative = hasAttempt(transactionId, identity, holder -> {
+            if (!holder.hasLocks()) {
+                return false;
+            }
+            firstLock[0] = holder.getLock(0);
+            return firstLock[0].flag() == LockFlag.TENTATIVE;
+        });
+        return isTentative ? firstLock[0] : null;
     }
 
     List<Lock> listLocks(long transactionId) {

@@ -4,10 +4,10 @@ import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.ConflictWindow;
-import java.util.function.BooleanSupplier;
 import io.blipdb.replication.lock.ContentionTracker;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +58,8 @@ final class CounterQueue {
                 .restartWaitWhen(
                         data.getSettings().getLockOwner(),
                         () -> isOutdated.getAsBoolean() || (awaitsDeltas && contention.takesDeltas(key)));
-        CompletableFuture<@Nullable Void> end = wait.exceptionallyCompose(failure ->
-                failure instanceof RestartStatementException
+        CompletableFuture<@Nullable Void> end =
+                wait.exceptionallyCompose(failure -> failure instanceof RestartStatementException
                         ? ReplicatedTransaction.COMPLETED
                         : CompletableFuture.<@Nullable Void>failedFuture(failure));
         return data.getSnapshot().continueAfter(end, () -> {

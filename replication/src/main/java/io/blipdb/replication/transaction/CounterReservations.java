@@ -44,6 +44,7 @@ final class CounterReservations {
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
     private final CounterQueue queue;
+    private final UpdateLocks updateLocks;
     private final Map<Lock, Integer> writeIndexesByLock = new LinkedHashMap<>();
 
     /** The reservations whose deltas were rolled back. The next execution of their statement may use them again. */
@@ -52,6 +53,7 @@ final class CounterReservations {
     CounterReservations(TransactionData data) {
         this.services = data.getServices();
         this.queue = new CounterQueue(data);
+        this.updateLocks = data.getUpdateLocks();
         this.manager = services.locks();
         this.evaluator = services.deltaEvaluator();
         this.settings = data.getSettings();
@@ -61,7 +63,7 @@ final class CounterReservations {
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
         return settings.getPolicy().kind() == StatementKind.WRITE
-                && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE));
+                && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE) || updateLocks.holdsTentativeLock(key));
     }
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
@@ -220,7 +222,9 @@ final class CounterReservations {
                     settings.getPolicy().kind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
                     owner, locks, locks.subList(0, 1), purpose, settings.getLockWaitTimeoutNanos());
-            return continueAfter(grant == null ? null : snapshot.recordBarrier(queue.watchRequest(grant)), this::checkAllReservations);
+            return continueAfter(
+                    grant == null ? null : snapshot.recordBarrier(queue.watchRequest(grant)),
+                    this::checkAllReservations);
         }
 
         /** Far from the guard, the order of the reservations does not matter. */

@@ -228,6 +228,7 @@ final class LockAcquisition {
         if (!newPlan.excludes() && !isSingleStatement() && policy.children() != null) {
             data.getParentLocks().recordImplicitLocks(concat(pending.readKeys, pending.readRanges));
         }
+        data.getUpdateLocks().prepareRequest(newPlan.request());
         if (newPlan.request().isEmpty() || tryOmitWait(newPlan)) {
             return null;
         }
@@ -320,8 +321,12 @@ final class LockAcquisition {
         return data.getSnapshot().needsBarrier()
                 || !data.getTable().hasStatementWrites()
                 || !pending.absentParents.isEmpty()
-                || (pending.hasCurrentPlainReads
-                        && !StatementValidation.listPlainReads(data).isEmpty());
+                || (pending.hasCurrentPlainReads && hasUnlockedPlainRead());
+    }
+
+    /** This node has applied every change of a row that the transaction holds. */
+    private boolean hasUnlockedPlainRead() {
+        return StatementValidation.listPlainReads(data).stream().anyMatch(read -> !settings.isHeld(Lock.of(read)));
     }
 
     @SuppressWarnings("ReferenceEquality")

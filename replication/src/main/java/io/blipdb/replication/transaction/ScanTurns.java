@@ -1,9 +1,9 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.LockPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;

@@ -1,11 +1,11 @@
 package io.blipdb.sql.executor.scan;
 
-import io.blipdb.replication.Keys;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RowReservation;

@@ -86,9 +86,13 @@ public record DeltaUpdateStatement(
         if (!transaction.certifyReadsIfHot(key)) {
             return false;
         }
-        transaction.requireUnchanged(key);
         byte[] value = transaction.get(key, ColumnMask.ALL, LockMode.PLAIN);
-        return value == null
-                || !delta.satisfiesGuards(writer.getTable().getLayout().decodeRow(value), context.getStatement());
+        if (value != null
+                && delta.satisfiesGuards(writer.getTable().getLayout().decodeRow(value), context.getStatement())) {
+            return false;
+        }
+        // Only this answer needs a read barrier. The ordinary update locks the row, or holds it already.
+        transaction.requireUnchanged(key);
+        return true;
     }
 }

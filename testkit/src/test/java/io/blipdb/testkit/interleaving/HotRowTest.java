@@ -1,0 +1,263 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Buyers on all nodes sell one event, whose row is the parent of their orders. */
+@Timeout(300)
+class HotRowTest {
+    private static final int BUYER_COUNT = 30;
+    private static final String LOAD = "SELECT * FROM d.events WHERE id = 1";
+    private static final String DECREMENT =
+            "UPDATE d.events SET remaining = remaining - 1 WHERE id = 1 AND remaining >= 1";
+    private static final String INSERT = "INSERT INTO d.orders (event_id) VALUES (1)";
+    private static final String TRY_LOCK = "SELECT id FROM d.events WHERE id = 1 FOR UPDATE ";
+
+    /** Two ticks. */
+    private static final Duration RELEASE_TIME = Duration.ofMillis(20);
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection other = cluster.openConnection(0);
+    private final List<SimulatedConnection> buyers = IntStream.range(0, BUYER_COUNT)
+            .mapToObj(index -> cluster.openConnection(index % SqlCluster.MEMBER_COUNT))
+            .toList();
+
+    private int conflictCount;
+
+    @BeforeEach
+    void createEvent() {
+        cluster.executeScript(other, """
+                CREATE DATABASE d; CREATE TABLE d.events (id INT PRIMARY KEY, remaining INT NOT NULL);
+                CREATE TABLE d.orders (id BIGINT AUTO_INCREMENT PRIMARY KEY, event_id INT,
+                  FOREIGN KEY (event_id) REFERENCES d.events (id)) AUTO_INCREMENT 1000;
+                INSERT INTO d.events VALUES (1, 10000), (2, 0)""");
+        // The reservations of generated ids take real time.
+        buyers.forEach(buyer -> IntStream.range(0, 10).forEach(_ -> cluster.executeStatement(buyer, INSERT)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SERIALIZABLE    | " + LOAD + "; " + DECREMENT,
+                "REPEATABLE-READ | " + LOAD + "; " + DECREMENT,
+                "SERIALIZABLE    | " + DECREMENT + "; " + LOAD,
+                "SERIALIZABLE    | " + TRY_LOCK + "; SELECT COUNT(*) FROM d.orders WHERE event_id = 1"
+            })
+    void saleThatReadsTheRowAwaitsOneRequestAndItsCommit(String level, String script) {
+        setLevel(level);
+        runSales(script + "; " + INSERT, 3);
+        assertThat(conflictCount).as("the conflicts of the opening").isLessThan(2 * BUYER_COUNT);
+        conflictCount = 0;
+        long initialCount = sumCounter("cluster_lock_requests") + sumCounter("barrier_rounds");
+
+        runSales(script + "; " + INSERT, 5);
+
+        assertThat(conflictCount).isZero();
+        // A plain read has a barrier before it queues, and the first buyers find no queue.
+        assertThat(sumCounter("cluster_lock_requests") + sumCounter("barrier_rounds") - initialCount)
+                .isLessThan((script.startsWith(LOAD) ? 11 : 6) * BUYER_COUNT + 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SERIALIZABLE", "REPEATABLE-READ", "READ-COMMITTED"})
+    void buyersLeaveTheQueueOfACounterThatTurnsHot(String level) {
+        setLevel(level);
+        List<CompletableFuture<Response>> sales = startOpening("BEGIN");
+
+        assertThat(commitUntilAllAreAnswered(sales)).isLessThanOrEqualTo(2 * SqlCluster.MEMBER_COUNT);
+
+        assertThat(sales).allMatch(sale -> sale.join().summary().startsWith("changed 1"));
+        buyers.forEach(buyer -> cluster.executeStatement(buyer, "COMMIT"));
+        assertRemaining(10000 - BUYER_COUNT);
+    }
+
+    @Test
+    void buyersThatLeaveTheQueueSellOnlyTheStock() {
+        cluster.executeStatement(other, "UPDATE d.events SET remaining = 12 WHERE id = 1");
+        List<CompletableFuture<Response>> sales = startOpening("BEGIN");
+
+        commitUntilAllAreAnswered(sales);
+
+        assertThat(sales.stream().filter(sale -> sale.join().summary().startsWith("changed 1")))
+                .hasSize(12);
+        buyers.forEach(buyer -> cluster.executeStatement(buyer, "COMMIT"));
+        assertRemaining(0);
+    }
+
+    @Test
+    void buyersThatReadTheCounterAfterwardsStayInItsQueue() {
+        List<CompletableFuture<Response>> sales = startOpening("BEGIN");
+        List<SimulatedConnection> waiters = new ArrayList<>(buyers);
+        while (!waiters.isEmpty()) {
+            cluster.runUntil(() -> false, RELEASE_TIME);
+            List<SimulatedConnection> holders = waiters.stream()
+                    .filter(buyer -> sales.get(buyers.indexOf(buyer)).isDone())
+                    .toList();
+            assertThat(holders).hasSize(1);
+            cluster.executeScript(holders.getFirst(), LOAD + "; COMMIT");
+            waiters.removeAll(holders);
+        }
+    }
+
+    @Test
+    void buyersThatHaveLoadedTheCounterFailAtItsFirstChange() {
+        SimulatedConnection blocker = cluster.openConnection(1);
+        cluster.executeScript(other, "BEGIN; " + DECREMENT);
+        cluster.executeStatement(blocker, "BEGIN");
+        var _ = cluster.startStatement(blocker, TRY_LOCK);
+        List<CompletableFuture<Response>> sales = startOpening("BEGIN; " + LOAD);
+        cluster.runUntil(() -> false, RELEASE_TIME);
+        assertThat(sales).noneMatch(CompletableFuture::isDone);
+
+        cluster.executeStatement(other, "COMMIT");
+        cluster.runUntil(() -> false, RELEASE_TIME);
+
+        assertThat(sales).allMatch(sale -> sale.isDone() && sale.join().errorNumber() == Response.CONFLICT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
+    void rowOfAnIdleReaderIsNotReportedAsLocked(String lockOption) {
+        beginReaderWithTentativeLock();
+
+        assertThat(cluster.executeScript(other, "BEGIN; " + TRY_LOCK + lockOption)
+                        .listKeys())
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT id FROM d.events WHERE id = 2 FOR UPDATE", "INSERT INTO d.orders () VALUES ()"})
+    void rowOfAReaderThatGoesOnElsewhereIsFree(String sql) {
+        cluster.executeStatement(beginReaderWithTentativeLock(), sql);
+        cluster.executeStatement(other, "BEGIN");
+
+        CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + "NOWAIT");
+        cluster.runUntil(lock::isDone, RELEASE_TIME);
+
+        assertThat(lock).isCompletedWithValueMatching(response -> response.errorNumber() == 0);
+    }
+
+    /** The write is answered on its own node, which has not seen the other request yet. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400, 600, 5000})
+    void writeOfAReaderExcludesARequestThatCannotWait(int delayMicros) {
+        SimulatedConnection reader = beginReaderWithTentativeLock();
+        cluster.executeStatement(other, "BEGIN");
+        long requestCount = getCounter(1, "cluster_lock_requests");
+        CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + "NOWAIT");
+        cluster.runUntil(lock::isDone, Duration.ofNanos(delayMicros * 1000L));
+
+        cluster.executeStatement(reader, DECREMENT);
+
+        assertThat(getCounter(1, "cluster_lock_requests")).isEqualTo(requestCount);
+        assertThat(cluster.awaitResult(lock).errorNumber()).isEqualTo(Response.LOCK_NOT_AVAILABLE);
+        cluster.runUntil(() -> false, Duration.ofMillis(200));
+        assertThat(cluster.tryStatement(other, TRY_LOCK + "NOWAIT")).isEqualTo(Response.LOCK_NOT_AVAILABLE);
+        cluster.executeStatement(reader, "COMMIT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 1213"})
+    void lockOfAReaderClosesACycleOnlyAfterItsWrite(boolean writes, int expectedError) {
+        SimulatedConnection reader = beginReaderWithTentativeLock();
+        cluster.executeScript(other, "BEGIN; SELECT id FROM d.events WHERE id = 2 FOR UPDATE");
+        cluster.executeStatement(reader, writes ? DECREMENT : "DO 1");
+        CompletableFuture<Response> wait = reader.submitStatement("SELECT id FROM d.events WHERE id = 2 FOR UPDATE");
+        cluster.runUntil(wait::isDone, RELEASE_TIME);
+
+        assertThat(cluster.tryStatement(other, TRY_LOCK)).isEqualTo(expectedError);
+    }
+
+    /** Returns a connection to node 1, whose plain read at REPEATABLE READ has queued for the row. */
+    private SimulatedConnection beginReaderWithTentativeLock() {
+        setLevel("REPEATABLE-READ");
+        runSales(LOAD + "; " + DECREMENT, 3);
+        SimulatedConnection reader = buyers.get(1);
+        cluster.executeScript(other, "BEGIN; " + TRY_LOCK);
+        cluster.executeStatement(reader, "BEGIN");
+        CompletableFuture<Response> read = cluster.startStatement(reader, LOAD);
+        assertThat(read).isNotDone();
+        cluster.executeStatement(other, "ROLLBACK");
+        cluster.awaitResult(read);
+        return reader;
+    }
+
+    /** All buyers run {@code script}, and then send their decrements at once. */
+    private List<CompletableFuture<Response>> startOpening(String script) {
+        buyers.forEach(buyer -> cluster.executeScript(buyer, script));
+        return buyers.stream().map(buyer -> buyer.submitStatement(DECREMENT)).toList();
+    }
+
+    /** Returns the number of commits, which follow each other after {@link #RELEASE_TIME}. */
+    private int commitUntilAllAreAnswered(List<CompletableFuture<Response>> sales) {
+        List<SimulatedConnection> committers = new ArrayList<>();
+        cluster.runUntil(() -> false, RELEASE_TIME);
+        while (!sales.stream().allMatch(CompletableFuture::isDone)) {
+            committers.add(IntStream.range(0, BUYER_COUNT)
+                    .filter(index -> sales.get(index).isDone() && !committers.contains(buyers.get(index)))
+                    .mapToObj(buyers::get)
+                    .findFirst()
+                    .orElseThrow());
+            cluster.executeStatement(committers.getLast(), "COMMIT");
+            cluster.runUntil(() -> false, RELEASE_TIME);
+        }
+        return committers.size();
+    }
+
+    /** Each buyer commits {@code saleCount} transactions of {@code script}, and repeats those that fail. */
+    private void runSales(String script, int saleCount) {
+        List<String> statements = List.of(("BEGIN; " + script + "; COMMIT").split("; "));
+        cluster.awaitResult(CompletableFuture.allOf(buyers.stream()
+                .map(buyer -> runStatements(buyer, statements, 0, saleCount))
+                .toArray(CompletableFuture[]::new)));
+    }
+
+    private CompletableFuture<Boolean> runStatements(
+            SimulatedConnection buyer, List<String> statements, int index, int saleCount) {
+        if (index == statements.size()) {
+            return saleCount == 1
+                    ? CompletableFuture.completedFuture(true)
+                    : runStatements(buyer, statements, 0, saleCount - 1);
+        }
+        return buyer.submitStatement(statements.get(index)).thenCompose(response -> {
+            assertThat(response.errorNumber()).isIn(0, Response.CONFLICT);
+            conflictCount += response.endsTransaction() ? 1 : 0;
+            return runStatements(buyer, statements, response.endsTransaction() ? 0 : index + 1, saleCount);
+        });
+    }
+
+    private void setLevel(String level) {
+        buyers.forEach(buyer -> cluster.executeStatement(buyer, "SET transaction_isolation = '" + level + "'"));
+    }
+
+    private void assertRemaining(int expected) {
+        assertThat(cluster.executeStatement(other, "SELECT remaining FROM d.events WHERE id = 1")
+                        .listKeys())
+                .containsExactly(Integer.toString(expected));
+    }
+
+    private long sumCounter(String name) {
+        return IntStream.range(0, SqlCluster.MEMBER_COUNT)
+                .mapToLong(nodeId -> getCounter(nodeId, name))
+                .sum();
+    }
+
+    private long getCounter(int nodeId, String name) {
+        return cluster.getTransactionManager(nodeId).getStatus().counters().get(name);
+    }
+}
