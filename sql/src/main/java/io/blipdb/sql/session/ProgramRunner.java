@@ -275,14 +275,13 @@ final class ProgramRunner {
         Frame frame = stack.getTop();
         NestedContext context = createContext(frame);
         EmbeddedStatement statement = request.statement();
-        StatementResult result =
-                statement.syntax() == null ? StatementResult.EMPTY : executeStatement(statement, plan, frame, context);
+        Transaction transaction = root.usesTransaction() ? root.getTransaction() : null;
+Savepoint savepoint = transaction == null ? null : transaction.createSavepoint();
+StatementResult result = statement.syntax() == null ? StatementResult.EMPTY : executeStatement(statement, plan, frame, context, transaction);
         Frame callee = context.findCallee();
         if (callee != null && result.error() == null) {
             stack.pushFrame(callee);
-        } else {
-            new ResultDelivery(frame, context, root.getMemoryAccount()).deliverResult(request, result);
-        }
+        } else if (!new ResultDelivery(frame, context, root.getMemoryAccount()).deliverResult(request, result) && transaction != null) { transaction.rollbackTo(requireNonNull(savepoint)); }
     }
 
     void deliverResult(Frame frame, StatementResult result) {
@@ -292,9 +291,7 @@ final class ProgramRunner {
     }
 
     private StatementResult executeStatement(
-            EmbeddedStatement statement, @Nullable Plan knownPlan, Frame frame, NestedContext context) {
-        Transaction transaction = root.usesTransaction() ? root.getTransaction() : null;
-        Savepoint savepoint = transaction == null ? null : transaction.createSavepoint();
+            EmbeddedStatement statement, @Nullable Plan knownPlan, Frame frame, NestedContext context, @Nullable Transaction transaction) {
         Plan plan = knownPlan;
         ResultCollector collector = null;
         try {
@@ -320,16 +317,8 @@ final class ProgramRunner {
                     isForClient ? -1 : collector.getRowCount(session.getClient().countsFoundRows()));
         } catch (SqlException failure) {
             Condition error = context.toHandledCondition(failure);
-            if (transaction != null) {
-                transaction.rollbackTo(requireNonNull(savepoint));
-            }
-            boolean hasFirstRow = failure.getCode() == ErrorCode.TOO_MANY_ROWS && plan != null && collector != null;
-            return new StatementResult(
-                    hasFirstRow ? requireNonNull(plan).description().getColumns() : List.of(),
-                    hasFirstRow ? requireNonNull(collector).getRows() : List.of(),
-                    context.takeConditions(List.of()),
-                    error,
-                    -1);
+            return new StatementResult(plan == null ? List.of() : plan.description().getColumns(),
+collector != null && failure.getCode() == ErrorCode.TOO_MANY_ROWS ? collector.getRows() : List.of(), context.takeConditions(List.of()), error, -1);
         }
     }
 

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -38,10 +40,25 @@ class ProgramComparisonTest {
         return scripts;
     }
 
+    static Stream<ProgramScript> generateScripts() {
+        long firstSeed = Long.getLong("blipdb.firstProgramSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("blipdb.programSeedCount", 60))
+                .mapToObj(ProgramGenerator::generateScript);
+    }
+
     @ParameterizedTest
     @MethodSource("readScripts")
     void writtenProgramsBehaveAsInMySql(ProgramScript script) throws Exception {
         assertThat(compareScript(script)).as(script.name()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateScripts")
+    void generatedProgramsBehaveAsInMySql(ProgramScript script) throws Exception {
+        // Later differences follow from the first.
+        assertThat(compareScript(script).stream().limit(1))
+                .as(() -> script + "\n" + String.join(";\n", script.statements()))
+                .isEmpty();
     }
 
     private static List<String> compareScript(ProgramScript script) throws SQLException {

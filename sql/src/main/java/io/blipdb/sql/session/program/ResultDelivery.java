@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.program;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -22,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the result of a statement to the program that waits for it: assigns its values, and resumes the interpreter. */
 public record ResultDelivery(Frame frame, ProgramContext context, MemoryAccount memory) {
-    /** {@code result} has no rows if the statement is a STORE, which assigns the operands of {@code request}. */
-    public void deliverResult(Request<EmbeddedStatement> request, StatementResult result) {
+    /** {@code result} has no rows if the statement is a STORE, which assigns the operands of {@code request}. Returns false if the statement or its assignment has failed. */
+    @CanIgnoreReturnValue
+public boolean deliverResult(Request<EmbeddedStatement> request, StatementResult result) {
         EmbeddedStatement statement = request.statement();
         List<?> values = List.of();
         Condition error = result.error();
@@ -33,7 +36,9 @@ public record ResultDelivery(Frame frame, ProgramContext context, MemoryAccount 
                     || (statement.usage() == EmbeddedStatement.Usage.SELECT_INTO
                             && !result.rows().isEmpty())) {
                 values = takeValues(request, result);
-            }
+            } else if (statement.usage() == EmbeddedStatement.Usage.ASSIGNMENT && !result.columns().isEmpty()) {
+// As in MySQL, an expression that has been planned but fails leaves NULL.
+assignTargets(statement.targets(), List.of(TypedValue.NULL)); }
         } catch (SqlException failure) {
             error = context.toHandledCondition(failure);
         }
@@ -53,6 +58,7 @@ public record ResultDelivery(Frame frame, ProgramContext context, MemoryAccount 
                 };
         context.getState().setRowCount(rowCount);
         frame.getInterpreter().completeRequest(new Outcome(values, conditions, error, rowCount));
+return error == null;
     }
 
     private List<?> takeValues(Request<EmbeddedStatement> request, StatementResult result) {
