@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.net.URL;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,8 +23,14 @@ public final class Queries {
 
     /** Executes the semicolon-separated statements of the resource {@code schema.sql} beside {@code owner}. */
     public static void createSchema(Statement statement, Class<?> owner) throws SQLException, IOException {
-        String schema = Resources.toString(Resources.getResource(owner, "schema.sql"), UTF_8);
-        for (String sql : Splitter.on(';').trimResults().omitEmptyStrings().split(schema)) {
+        executeScript(statement, Resources.getResource(owner, "schema.sql"), ";"); }
+
+/** Executes the resource {@code procedures.sql} beside {@code owner}, in which each statement ends with two slashes. */
+public static void createProcedures(Statement statement, Class<?> owner) throws SQLException, IOException {
+executeScript(statement, Resources.getResource(owner, "procedures.sql"), "//"); }
+
+private static void executeScript(Statement statement, URL script, String delimiter) throws SQLException, IOException {
+for (String sql : Splitter.on(delimiter).trimResults().omitEmptyStrings().split(Resources.toString(script, UTF_8))) {
             statement.execute(sql);
         }
     }

@@ -1,5 +1,7 @@
 package io.blipdb.bench.onsale;
 
+import io.blipdb.bench.client.Queries;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.bench.client.ParallelTasks;
@@ -69,6 +71,12 @@ public final class OnSale implements AutoCloseable {
         generator.openConnections(target, options, workloads);
         return generator;
     }
+
+/** Makes each write transaction one CALL. It must precede the load. */
+public void useProcedures() throws SQLException, IOException {
+try (Connection connection = target.openConnection(0); Statement statement = connection.createStatement()) { Queries.createProcedures(statement, OnSale.class); }
+workloads.forEach(OnSaleWorkload::useProcedures);
+}
 
     /** Verifies every node against the stopped load. All nodes must be serving. */
     public OnSaleResult verifyNodes(LoadResult load) throws SQLException, InterruptedException {

@@ -23,6 +23,7 @@ final class OnSaleWorkload implements Workload {
     private final RowGenerator rows;
     private final List<Booking> bookings = new ArrayList<>();
     private final CommittedBookings committedBookings;
+private boolean usesProcedures;
 
     OnSaleWorkload(RunState run, CommittedBookings committedBookings, long firstBookingId, RandomGenerator random) {
         this.run = run;
@@ -32,7 +33,10 @@ final class OnSaleWorkload implements Workload {
         this.rows = new RowGenerator(random);
     }
 
-    /** Returns every attempted booking, with consecutive ids. Valid once the load has stopped. */
+    /** Must precede the load. */
+void useProcedures() { usesProcedures = true; }
+
+/** Returns every attempted booking, with consecutive ids. Valid once the load has stopped. */
     List<Booking> getBookings() {
         return bookings;
     }
@@ -92,7 +96,8 @@ final class OnSaleWorkload implements Workload {
                 }
                 onOutcome.accept(outcome);
             };
-            new BookingTransaction(run, booking, status, rows, connection, recordOutcome).begin();
+            var transaction = new BookingTransaction(run, booking, status, rows, connection, recordOutcome);
+if (usesProcedures) { transaction.callProcedure(); } else { transaction.begin(); }
         };
     }
 }
