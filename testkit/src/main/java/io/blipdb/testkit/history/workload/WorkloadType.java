@@ -23,14 +23,13 @@ public enum WorkloadType {
     AUTO_INCREMENT,
     UNKNOWN_OUTCOME,
     INTERRUPTED_TRANSACTION,
-    EXTERNAL_EFFECT,
-    TABLE_LOCK,
+    EXTERNAL_EFFECT, STORED_PROGRAM, MULTI_COMMIT_CALL, TABLE_LOCK,
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
 
     /** Returns whether a router can move the workload's sessions at any time. */
     public boolean isMovable() {
-        return this != TABLE_LOCK && this != SCHEMA_CHANGE;
+        return this != MULTI_COMMIT_CALL && this != TABLE_LOCK && this != SCHEMA_CHANGE;
     }
 
     public static Map<WorkloadType, Workload> createWorkloads(Collection<WorkloadType> types) {
@@ -57,7 +56,9 @@ public enum WorkloadType {
                         case UNKNOWN_OUTCOME -> new UnknownOutcomeWorkload(UnknownOutcomeWorkload.DECISION_TIMEOUT);
                         case INTERRUPTED_TRANSACTION -> new InterruptedTransactionWorkload();
                         case EXTERNAL_EFFECT -> new ExternalEffectWorkload();
-                        case TABLE_LOCK -> new TableLockWorkload();
+                        case STORED_PROGRAM -> new StoredProgramWorkload();
+case MULTI_COMMIT_CALL -> new MultiCommitCallWorkload();
+case TABLE_LOCK -> new TableLockWorkload();
                         case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
                     });
         }
