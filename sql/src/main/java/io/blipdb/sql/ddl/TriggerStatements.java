@@ -29,12 +29,13 @@ final class TriggerStatements {
         QualifiedName tableName = context.authorizeTable(
                 written.database() == null ? new TableName(name.database(), written.name()) : written,
                 Privilege.TRIGGER);
-        if (!tableName.database().equals(name.database())) {
-            throw new SqlException(ErrorCode.TRG_IN_WRONG_SCHEMA);
-        }
+        
         Runnable noteWriter = context.computeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             Table table = catalog.getTable(tableName);
+            if (!tableName.database().equals(name.database())) {
+                throw new SqlException(ErrorCode.TRG_IN_WRONG_SCHEMA);
+            }
             Table owner = catalog.findTriggerTable(name);
             if (owner != null && statement.ifExists() != SchemaStatement.ExistingTableAction.REPLACE) {
                 if (statement.ifExists() == SchemaStatement.ExistingTableAction.FAIL) {

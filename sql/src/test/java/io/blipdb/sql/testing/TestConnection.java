@@ -164,7 +164,7 @@ public final class TestConnection implements AutoCloseable {
             awaitResult(statement);
             return 0;
         } catch (SqlException error) {
-            return error.getCode().getNumber();
+            return error.getNumber();
         }
     }
 

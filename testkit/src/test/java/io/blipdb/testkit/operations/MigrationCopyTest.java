@@ -35,6 +35,10 @@ class MigrationCopyTest {
                 (0, 1.2345678, 1e-300, -1.5, b'101000000001', REPEAT(X'00FF275C', 2000000), 'Grüße €', '{"a": [1, "😀"]}', '1', 'a,b', 0,
                     '2027-03-28 01:30:00.000001', '-800:00:00.5', X'00', POINT(1, 2), 7);
             INSERT INTO sample (id) VALUES (5);
+            CREATE TABLE audit (id INT AUTO_INCREMENT PRIMARY KEY, line VARCHAR(20));
+            CREATE FUNCTION format_sale(id INT) RETURNS VARCHAR(20) DETERMINISTIC RETURN CONCAT('sale ', id);
+            CREATE TRIGGER record_sale AFTER INSERT ON sale FOR EACH ROW INSERT INTO audit (line) VALUES (format_sale(NEW.id));
+            CREATE PROCEDURE count_audit_lines() SQL SECURITY INVOKER SELECT COUNT(*), COUNT(DISTINCT line) FROM audit;
             CREATE VIEW z_sold AS SELECT id FROM seat WHERE sold_count > 0;
             CREATE VIEW a_total AS SELECT COUNT(*) AS seat_count FROM z_sold""";
 
@@ -75,6 +79,7 @@ class MigrationCopyTest {
             try (Connection connection = source.openConnection()) {
                 for (String query : new String[] {
                     "SELECT * FROM shop.a_total",
+                    "CALL shop.count_audit_lines()",
                     "SELECT COUNT(*), SUM(CRC32(CONCAT(code, part))) FROM shop.`code'``?`",
                     "SELECT id, ratio + 0e0 = 1.2345677614212036e0, MD5(image), HEX(note), kind, UNIX_TIMESTAMP(sold), hidden, tripled FROM shop.sample"
                 }) {

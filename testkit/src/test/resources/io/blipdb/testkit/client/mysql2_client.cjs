@@ -24,6 +24,13 @@ async function main(port, password, database) {
     assert.deepEqual(rows, [{ id: insertId, ...expected }]);
     await assert.rejects(connection[method]('INSERT INTO sample (id) VALUES (?)', [insertId]), { code: 'ER_DUP_ENTRY' });
   }
+  await connection.query(`CREATE PROCEDURE find_seat(seat INT) BEGIN
+    IF seat < 0 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'no such seat'; END IF; SELECT seat; SELECT seat + 1 AS next; END`);
+  for (const method of ['query', 'execute']) {
+    const [results] = await connection[method]('CALL find_seat(?)', [3]);
+    assert.deepEqual(results.slice(0, 2), [[{ seat: 3 }], [{ next: 4 }]]);
+    await assert.rejects(connection[method]('CALL find_seat(?)', [-1]), { errno: 1644, sqlState: '45000', message: 'no such seat' });
+  }
   await connection.beginTransaction();
   await connection.query('DELETE FROM sample');
   await connection.changeUser(login);

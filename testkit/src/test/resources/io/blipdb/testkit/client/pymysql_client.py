@@ -39,6 +39,17 @@ with connection.cursor(pymysql.cursors.SSDictCursor) as streaming_cursor:
     checks.assertEqual(len({row["id"] for row in streaming_cursor}), 5001)
 connection.rollback()
 
+cursor.execute(
+    "CREATE PROCEDURE sell(seat INT, OUT price DECIMAL(6, 2)) BEGIN START TRANSACTION; INSERT INTO sample (name) VALUES (seat);"
+    " SELECT seat; SELECT 'done'; SET price = seat * 1.5; ROLLBACK; END"
+)
+cursor.callproc("sell", (3, None))
+checks.assertEqual(cursor.fetchall(), ((3,),))
+checks.assertTrue(cursor.nextset())
+checks.assertEqual(cursor.fetchall(), (("done",),))
+cursor.execute("SELECT @_sell_1")
+checks.assertEqual(cursor.fetchone(), (decimal.Decimal("4.50"),))
+
 cursor.execute("INSERT INTO sample (name) VALUES ('committed')")
 connection.commit()
 connection.close()
