@@ -62,8 +62,8 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Keep every connection busy; --rate then only sizes the stock of seats.")
     private boolean closedLoop;
 
-@Option(names = "--procedures", description = "Send each write transaction as one CALL of a stored procedure.")
-private boolean usesProcedures;
+    @Option(names = "--procedures", description = "Send each write transaction as one CALL of a stored procedure.")
+    private boolean usesProcedures;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 30;
@@ -125,7 +125,9 @@ private boolean usesProcedures;
                 totalDuration,
                 (long) (historyGigabytes * 1e9),
                 output)) {
-if (usesProcedures) { onSale.useProcedures(); }
+            if (usesProcedures) {
+                onSale.useProcedures();
+            }
             LoadGenerator generator = onSale.openConnections();
             awaitStartTime();
             generator.startArrivals(Duration.ofSeconds(warmupSeconds));

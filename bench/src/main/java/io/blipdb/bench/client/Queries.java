@@ -23,14 +23,18 @@ public final class Queries {
 
     /** Executes the semicolon-separated statements of the resource {@code schema.sql} beside {@code owner}. */
     public static void createSchema(Statement statement, Class<?> owner) throws SQLException, IOException {
-        executeScript(statement, Resources.getResource(owner, "schema.sql"), ";"); }
+        executeScript(statement, Resources.getResource(owner, "schema.sql"), ";");
+    }
 
-/** Executes the resource {@code procedures.sql} beside {@code owner}, in which each statement ends with two slashes. */
-public static void createProcedures(Statement statement, Class<?> owner) throws SQLException, IOException {
-executeScript(statement, Resources.getResource(owner, "procedures.sql"), "//"); }
+    /** Executes the resource {@code procedures.sql} beside {@code owner}, in which each statement ends with two slashes. */
+    public static void createProcedures(Statement statement, Class<?> owner) throws SQLException, IOException {
+        executeScript(statement, Resources.getResource(owner, "procedures.sql"), "//");
+    }
 
-private static void executeScript(Statement statement, URL script, String delimiter) throws SQLException, IOException {
-for (String sql : Splitter.on(delimiter).trimResults().omitEmptyStrings().split(Resources.toString(script, UTF_8))) {
+    private static void executeScript(Statement statement, URL script, String delimiter)
+            throws SQLException, IOException {
+        for (String sql :
+                Splitter.on(delimiter).trimResults().omitEmptyStrings().split(Resources.toString(script, UTF_8))) {
             statement.execute(sql);
         }
     }

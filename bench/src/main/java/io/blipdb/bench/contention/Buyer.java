@@ -49,20 +49,22 @@ final class Buyer {
 
     Outcome commitTransaction(boolean hasBought) throws SQLException {
         statement.execute("COMMIT");
-return recordOutcome(hasBought);
-}
+        return recordOutcome(hasBought);
+    }
 
-/** The procedure returns 0 if the event is sold out. */
-Outcome callProcedure(String name, boolean returnsUnitNumber) throws SQLException {
-long result = Queries.queryNumber(statement, "CALL " + name + "(" + id + ")");
-hasDecremented = true;
-insertedTables.add(ORDER_TABLE);
-if (returnsUnitNumber) { unitNumbers.add(result); }
-return recordOutcome(result > 0);
-}
+    /** The procedure returns 0 if the event is sold out. */
+    Outcome callProcedure(String name, boolean returnsUnitNumber) throws SQLException {
+        long result = Queries.queryNumber(statement, "CALL " + name + "(" + id + ")");
+        hasDecremented = true;
+        insertedTables.add(ORDER_TABLE);
+        if (returnsUnitNumber) {
+            unitNumbers.add(result);
+        }
+        return recordOutcome(result > 0);
+    }
 
-private Outcome recordOutcome(boolean hasBought) {
-if (!hasBought) {
+    private Outcome recordOutcome(boolean hasBought) {
+        if (!hasBought) {
             ledger.recordSoldOut();
             return Outcome.SOLD_OUT;
         }

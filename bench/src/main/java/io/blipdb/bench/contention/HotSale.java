@@ -54,7 +54,9 @@ public final class HotSale {
         try (Connection connection = target.openConnection(0);
                 Statement statement = connection.createStatement()) {
             Queries.createSchema(statement, HotSale.class);
-if (pattern.usesProcedures()) { Queries.createProcedures(statement, HotSale.class); }
+            if (pattern.usesProcedures()) {
+                Queries.createProcedures(statement, HotSale.class);
+            }
             statement.execute("INSERT INTO hot_events VALUES (1, " + stock + ", " + stock + ")");
             statement.execute("INSERT INTO hot_probes VALUES (1, 0)");
             for (int first = 1; pattern.hasSeatRows() && first <= stock; first += ROWS_PER_INSERT) {

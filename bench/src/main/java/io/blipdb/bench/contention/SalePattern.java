@@ -100,16 +100,22 @@ public enum SalePattern {
             return buyer.commitTransaction(isAvailable);
         }
     },
-/** One CALL that locks the event, writes its counter, inserts an order and returns the unit's number. */
-LOCKING_CALL(2_000_000) {
-@Override Outcome attemptSale(Buyer buyer) throws SQLException { return buyer.callProcedure("hot_lock_and_sell", true); }
-},
-/** One CALL with a guarded decrement of the counter, and an order. */
-COUNTER_CALL(2_000_000) {
-@Override Outcome attemptSale(Buyer buyer) throws SQLException { return buyer.callProcedure("hot_decrement_and_sell", false); }
-};
+    /** One CALL that locks the event, writes its counter, inserts an order and returns the unit's number. */
+    LOCKING_CALL(2_000_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            return buyer.callProcedure("hot_lock_and_sell", true);
+        }
+    },
+    /** One CALL with a guarded decrement of the counter, and an order. */
+    COUNTER_CALL(2_000_000) {
+        @Override
+        Outcome attemptSale(Buyer buyer) throws SQLException {
+            return buyer.callProcedure("hot_decrement_and_sell", false);
+        }
+    };
 
-enum Outcome {
+    enum Outcome {
         SOLD,
         SEAT_TAKEN,
         SOLD_OUT
@@ -128,9 +134,11 @@ enum Outcome {
         return defaultStock;
     }
 
-    boolean usesProcedures() { return this == LOCKING_CALL || this == COUNTER_CALL; }
+    boolean usesProcedures() {
+        return this == LOCKING_CALL || this == COUNTER_CALL;
+    }
 
-boolean hasSeatRows() {
+    boolean hasSeatRows() {
         return this == BEST_AVAILABLE || this == CHOSEN_SEAT || this == SEATS_THEN_INSERT;
     }
 

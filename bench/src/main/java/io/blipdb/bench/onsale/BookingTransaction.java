@@ -10,11 +10,11 @@ import java.util.function.Consumer;
 final class BookingTransaction {
     private static final int NOT_PRIMARY = 1047;
 
-/** The errors that the procedures signal after their rollback. */
-private static final int SEAT_TAKEN = 50_001;
+    /** The errors that the procedures signal after their rollback. */
+    private static final int SEAT_TAKEN = 50_001;
 
-private static final int EARLIER_VERSION = 50_002;
-private static final int LATER_VERSION = 50_003;
+    private static final int EARLIER_VERSION = 50_002;
+    private static final int LATER_VERSION = 50_003;
 
     private final RunState run;
     private final Booking booking;
@@ -54,25 +54,28 @@ private static final int LATER_VERSION = 50_003;
     }
 
     void callProcedure() {
-booking.unconfirmedStatus = status;
-connection.execute(rows.formatCall(booking, status), this::handleCallResult);
-}
+        booking.unconfirmedStatus = status;
+        connection.execute(rows.formatCall(booking, status), this::handleCallResult);
+    }
 
-private void handleCallResult(QueryResult result) {
-int code = result.getErrorCode();
-if (code == SEAT_TAKEN || result.isConflict()) {
-booking.unconfirmedStatus = null;
-onOutcome.accept(Outcome.CONFLICT);
-} else if (code == EARLIER_VERSION || code == LATER_VERSION) {
-booking.unconfirmedStatus = null;
-run.findings().add(code == EARLIER_VERSION ? Findings.Kind.STALE_READ : Findings.Kind.FAILED_WRITE_VISIBLE, "booking " + booking.id + ": " + result.describeError());
-onOutcome.accept(Outcome.ABANDONED);
-} else {
-handleCommitResult(result);
-}
-}
+    private void handleCallResult(QueryResult result) {
+        int code = result.getErrorCode();
+        if (code == SEAT_TAKEN || result.isConflict()) {
+            booking.unconfirmedStatus = null;
+            onOutcome.accept(Outcome.CONFLICT);
+        } else if (code == EARLIER_VERSION || code == LATER_VERSION) {
+            booking.unconfirmedStatus = null;
+            run.findings()
+                    .add(
+                            code == EARLIER_VERSION ? Findings.Kind.STALE_READ : Findings.Kind.FAILED_WRITE_VISIBLE,
+                            "booking " + booking.id + ": " + result.describeError());
+            onOutcome.accept(Outcome.ABANDONED);
+        } else {
+            handleCommitResult(result);
+        }
+    }
 
-private void checkSeatsAreFree(QueryResult result) {
+    private void checkSeatsAreFree(QueryResult result) {
         if (result.getRowCount() == booking.seats.seatCount()) {
             executeWrites(buildWrites(), 0);
         } else {

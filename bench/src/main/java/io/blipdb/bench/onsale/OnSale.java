@@ -1,10 +1,9 @@
 package io.blipdb.bench.onsale;
 
-import io.blipdb.bench.client.Queries;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.bench.client.ParallelTasks;
+import io.blipdb.bench.client.Queries;
 import io.blipdb.bench.client.Target;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
@@ -72,11 +71,14 @@ public final class OnSale implements AutoCloseable {
         return generator;
     }
 
-/** Makes each write transaction one CALL. It must precede the load. */
-public void useProcedures() throws SQLException, IOException {
-try (Connection connection = target.openConnection(0); Statement statement = connection.createStatement()) { Queries.createProcedures(statement, OnSale.class); }
-workloads.forEach(OnSaleWorkload::useProcedures);
-}
+    /** Makes each write transaction one CALL. It must precede the load. */
+    public void useProcedures() throws SQLException, IOException {
+        try (Connection connection = target.openConnection(0);
+                Statement statement = connection.createStatement()) {
+            Queries.createProcedures(statement, OnSale.class);
+        }
+        workloads.forEach(OnSaleWorkload::useProcedures);
+    }
 
     /** Verifies every node against the stopped load. All nodes must be serving. */
     public OnSaleResult verifyNodes(LoadResult load) throws SQLException, InterruptedException {

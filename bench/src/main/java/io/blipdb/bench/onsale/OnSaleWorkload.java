@@ -23,7 +23,7 @@ final class OnSaleWorkload implements Workload {
     private final RowGenerator rows;
     private final List<Booking> bookings = new ArrayList<>();
     private final CommittedBookings committedBookings;
-private boolean usesProcedures;
+    private boolean usesProcedures;
 
     OnSaleWorkload(RunState run, CommittedBookings committedBookings, long firstBookingId, RandomGenerator random) {
         this.run = run;
@@ -34,9 +34,11 @@ private boolean usesProcedures;
     }
 
     /** Must precede the load. */
-void useProcedures() { usesProcedures = true; }
+    void useProcedures() {
+        usesProcedures = true;
+    }
 
-/** Returns every attempted booking, with consecutive ids. Valid once the load has stopped. */
+    /** Returns every attempted booking, with consecutive ids. Valid once the load has stopped. */
     List<Booking> getBookings() {
         return bookings;
     }
@@ -97,7 +99,11 @@ void useProcedures() { usesProcedures = true; }
                 onOutcome.accept(outcome);
             };
             var transaction = new BookingTransaction(run, booking, status, rows, connection, recordOutcome);
-if (usesProcedures) { transaction.callProcedure(); } else { transaction.begin(); }
+            if (usesProcedures) {
+                transaction.callProcedure();
+            } else {
+                transaction.begin();
+            }
         };
     }
 }

@@ -61,19 +61,22 @@ final class RowGenerator {
     }
 
     /** Returns the CALL with the same values as the statements that take {@code booking} to {@code status}. */
-String formatCall(Booking booking, BookingStatus status) {
-SeatRange seats = booking.seats;
-String seatArguments = seats.firstSeat() + ", " + (seats.firstSeat() + seats.seatCount() - 1);
-if (status == BookingStatus.HELD) {
-String values = formatHeldBooking(booking);
-return "CALL hold_seats" + values.substring(0, values.length() - 1) + ", " + seatArguments + ", '" + generateReceipt() + "')";
-}
-boolean hasTickets = status == BookingStatus.PURCHASED;
-return "CALL change_booking(" + booking.id + ", '" + status.sqlName + "', " + status.version + ", " + seats.eventId() + ", " + seatArguments + ", '"
-+ (hasTickets ? generateToken(32 * seats.seatCount()) : "") + "', '" + (hasTickets ? generateName() : "") + "', '" + generateReceipt() + "')";
-}
+    String formatCall(Booking booking, BookingStatus status) {
+        SeatRange seats = booking.seats;
+        String seatArguments = seats.firstSeat() + ", " + (seats.firstSeat() + seats.seatCount() - 1);
+        if (status == BookingStatus.HELD) {
+            String values = formatHeldBooking(booking);
+            return "CALL hold_seats" + values.substring(0, values.length() - 1) + ", " + seatArguments + ", '"
+                    + generateReceipt() + "')";
+        }
+        boolean hasTickets = status == BookingStatus.PURCHASED;
+        return "CALL change_booking(" + booking.id + ", '" + status.sqlName + "', " + status.version + ", "
+                + seats.eventId() + ", " + seatArguments + ", '"
+                + (hasTickets ? generateToken(32 * seats.seatCount()) : "") + "', '"
+                + (hasTickets ? generateName() : "") + "', '" + generateReceipt() + "')";
+    }
 
-private String formatBooking(long id, int eventId, BookingStatus status, String details) {
+    private String formatBooking(long id, int eventId, BookingStatus status, String details) {
         return "(" + id + ", 'B-" + Long.toString(id, Character.MAX_RADIX) + "', " + random.nextInt(CUSTOMER_COUNT)
                 + ", " + eventId + ", '" + status.sqlName + "', " + status.version + ", " + random.nextInt(100, 700)
                 + ".50, '" + generateWord() + "." + generateWord() + "@" + generateWord() + ".example', '" + details

@@ -29,7 +29,7 @@ final class TriggerStatements {
         QualifiedName tableName = context.authorizeTable(
                 written.database() == null ? new TableName(name.database(), written.name()) : written,
                 Privilege.TRIGGER);
-        
+
         Runnable noteWriter = context.computeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             Table table = catalog.getTable(tableName);

@@ -271,7 +271,7 @@ final class ProcedureCall extends ForwardingClient {
     private void startStep(CallStep next, RequestText text, int offset) {
         step = next;
         collector = null;
-columns = List.of();
+        columns = List.of();
         if (next.position().pendingResult() == null) {
             memory.reset();
         }

@@ -276,12 +276,17 @@ final class ProgramRunner {
         NestedContext context = createContext(frame);
         EmbeddedStatement statement = request.statement();
         Transaction transaction = root.usesTransaction() ? root.getTransaction() : null;
-Savepoint savepoint = transaction == null ? null : transaction.createSavepoint();
-StatementResult result = statement.syntax() == null ? StatementResult.EMPTY : executeStatement(statement, plan, frame, context, transaction);
+        Savepoint savepoint = transaction == null ? null : transaction.createSavepoint();
+        StatementResult result = statement.syntax() == null
+                ? StatementResult.EMPTY
+                : executeStatement(statement, plan, frame, context, transaction);
         Frame callee = context.findCallee();
         if (callee != null && result.error() == null) {
             stack.pushFrame(callee);
-        } else if (!new ResultDelivery(frame, context, root.getMemoryAccount()).deliverResult(request, result) && transaction != null) { transaction.rollbackTo(requireNonNull(savepoint)); }
+        } else if (!new ResultDelivery(frame, context, root.getMemoryAccount()).deliverResult(request, result)
+                && transaction != null) {
+            transaction.rollbackTo(requireNonNull(savepoint));
+        }
     }
 
     void deliverResult(Frame frame, StatementResult result) {
@@ -291,7 +296,11 @@ StatementResult result = statement.syntax() == null ? StatementResult.EMPTY : ex
     }
 
     private StatementResult executeStatement(
-            EmbeddedStatement statement, @Nullable Plan knownPlan, Frame frame, NestedContext context, @Nullable Transaction transaction) {
+            EmbeddedStatement statement,
+            @Nullable Plan knownPlan,
+            Frame frame,
+            NestedContext context,
+            @Nullable Transaction transaction) {
         Plan plan = knownPlan;
         ResultCollector collector = null;
         try {
@@ -317,8 +326,12 @@ StatementResult result = statement.syntax() == null ? StatementResult.EMPTY : ex
                     isForClient ? -1 : collector.getRowCount(session.getClient().countsFoundRows()));
         } catch (SqlException failure) {
             Condition error = context.toHandledCondition(failure);
-            return new StatementResult(plan == null ? List.of() : plan.description().getColumns(),
-collector != null && failure.getCode() == ErrorCode.TOO_MANY_ROWS ? collector.getRows() : List.of(), context.takeConditions(List.of()), error, -1);
+            return new StatementResult(
+                    plan == null ? List.of() : plan.description().getColumns(),
+                    collector != null && failure.getCode() == ErrorCode.TOO_MANY_ROWS ? collector.getRows() : List.of(),
+                    context.takeConditions(List.of()),
+                    error,
+                    -1);
         }
     }
 

@@ -1,24 +1,24 @@
 package io.blipdb.sql.session;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.blipdb.sql.error.ErrorCode;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.blipdb.sql.error.SqlException;
-import org.junit.jupiter.api.Test;
-import io.blipdb.sql.testing.TestDatabase;
-import io.blipdb.sql.testing.TestResult;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.testing.TestResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stored programs beside other sessions: waits, restarts, replays, interruptions and limits. */
 @Timeout(120)
@@ -93,16 +93,21 @@ class StoredProgramTest {
                   INSERT INTO audit (note) VALUES (n);
                   COMMIT;
                 END""");
-        List<CompletableFuture<TestResult>> calls = IntStream.range(0, 8).mapToObj(_ -> database.connect())
-                .map(buyer -> buyer.submit("SET SESSION TRANSACTION ISOLATION LEVEL " + level + "; CALL p()".repeat(20))).toList();
+        List<CompletableFuture<TestResult>> calls = IntStream.range(0, 8)
+                .mapToObj(_ -> database.connect())
+                .map(buyer ->
+                        buyer.submit("SET SESSION TRANSACTION ISOLATION LEVEL " + level + "; CALL p()".repeat(20)))
+                .toList();
 
         assertThat(calls).allMatch(call -> TestConnection.getErrorNumber(call) == 0);
-        assertThat(caller.queryRow("SELECT COUNT(*), COUNT(DISTINCT note) FROM audit")).isEqualTo("160|160");
+        assertThat(caller.queryRow("SELECT COUNT(*), COUNT(DISTINCT note) FROM audit"))
+                .isEqualTo("160|160");
     }
 
     @Test
     void callHoldsItsLocksWhileItSleeps() {
-        caller.execute("CREATE PROCEDURE p() BEGIN START TRANSACTION; UPDATE seat SET owner = 1 WHERE id = 1; DO GET_LOCK('gate', 60); COMMIT; END");
+        caller.execute(
+                "CREATE PROCEDURE p() BEGIN START TRANSACTION; UPDATE seat SET owner = 1 WHERE id = 1; DO GET_LOCK('gate', 60); COMMIT; END");
         other.execute("DO GET_LOCK('gate', 0)");
 
         CompletableFuture<TestResult> call = caller.submit("CALL p()");
@@ -115,7 +120,8 @@ class StoredProgramTest {
     @ParameterizedTest
     @ValueSource(strings = {"DO 0", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN"})
     void loopThatPollsATableSeesALaterCommit(String start) {
-        caller.execute("CREATE PROCEDURE p() WHILE (SELECT owner FROM seat WHERE id = 1) = 0 DO SET @polled = 1; END WHILE");
+        caller.execute(
+                "CREATE PROCEDURE p() WHILE (SELECT owner FROM seat WHERE id = 1) = 0 DO SET @polled = 1; END WHILE");
 
         CompletableFuture<TestResult> call = caller.submit(start + "; CALL p()");
         other.execute("DO SLEEP(0.05); UPDATE seat SET owner = 1");
@@ -124,7 +130,15 @@ class StoredProgramTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SET @x = 1", "BEGIN END", "DO SLEEP(0.001)", "SELECT owner INTO @x FROM seat WHERE id = 1", "INSERT INTO audit () VALUES ()", "DO spin()"})
+    @ValueSource(
+            strings = {
+                "SET @x = 1",
+                "BEGIN END",
+                "DO SLEEP(0.001)",
+                "SELECT owner INTO @x FROM seat WHERE id = 1",
+                "INSERT INTO audit () VALUES ()",
+                "DO spin()"
+            })
     void killQueryEndsAnEndlessLoopDespiteItsHandler(String body) {
         String id = caller.queryRow("SELECT CONNECTION_ID()");
         caller.execute("""
@@ -143,7 +157,8 @@ class StoredProgramTest {
     void timeoutEndsAQueryInAnEndlessFunction() {
         caller.execute("CREATE FUNCTION spin() RETURNS INT BEGIN LOOP SET @x = 1; END LOOP; RETURN 1; END");
 
-        assertThat(caller.getErrorNumber("SELECT /*+ MAX_EXECUTION_TIME(50) */ spin()")).isEqualTo(3024);
+        assertThat(caller.getErrorNumber("SELECT /*+ MAX_EXECUTION_TIME(50) */ spin()"))
+                .isEqualTo(3024);
     }
 
     @ParameterizedTest
@@ -153,7 +168,8 @@ class StoredProgramTest {
                 CREATE PROCEDURE add_seat() INSERT INTO seat VALUES (3, 0);
                 CREATE FUNCTION added_seat() RETURNS INT BEGIN CALL add_seat(); RETURN 1; END;
                 BEGIN;""" + write);
-        other.execute("CREATE TRIGGER log_seat AFTER INSERT ON seat FOR EACH ROW INSERT INTO audit (note) VALUES (NEW.id)");
+        other.execute(
+                "CREATE TRIGGER log_seat AFTER INSERT ON seat FOR EACH ROW INSERT INTO audit (note) VALUES (NEW.id)");
 
         caller.execute("COMMIT");
 
@@ -219,14 +235,17 @@ class StoredProgramTest {
                 CREATE TRIGGER drop_seat BEFORE UPDATE ON ticket FOR EACH ROW DELETE FROM seat WHERE id = 1;
                 UPDATE ticket SET price = 20""");
 
-        assertThat(caller.query("SELECT id, price FROM ticket FORCE INDEX (price) WHERE price > 0")).containsExactly("3|20");
+        assertThat(caller.query("SELECT id, price FROM ticket FORCE INDEX (price) WHERE price > 0"))
+                .containsExactly("3|20");
         assertThat(caller.query("SELECT * FROM ticket")).containsExactly("3|2|20");
     }
 
     @Test
     void chainOfFunctionsHasALimit() {
         caller.execute("CREATE FUNCTION f0() RETURNS INT RETURN 0");
-        IntStream.rangeClosed(1, 64).forEach(level -> caller.execute("CREATE FUNCTION f%d() RETURNS INT RETURN f%d() + 1".formatted(level, level - 1)));
+        IntStream.rangeClosed(1, 64)
+                .forEach(level -> caller.execute(
+                        "CREATE FUNCTION f%d() RETURNS INT RETURN f%d() + 1".formatted(level, level - 1)));
 
         assertThat(caller.queryRow("SELECT f63()")).isEqualTo("63");
         assertThat(caller.getErrorNumber("SELECT f64()")).isEqualTo(1436);
@@ -244,11 +263,14 @@ class StoredProgramTest {
 
     @Test
     void definitionWithAnErrorExecutesNoPartOfItsBody() {
-        assertThat(caller.getErrorNumber("CREATE PROCEDURE p() BEGIN DO 1; DELETE FROM seat; ENDE; DELETE FROM seat")).isEqualTo(1064);
+        assertThat(caller.getErrorNumber("CREATE PROCEDURE p() BEGIN DO 1; DELETE FROM seat; ENDE; DELETE FROM seat"))
+                .isEqualTo(1064);
         assertThat(caller.query("TABLE seat")).hasSize(2);
     }
 
     private void waitUntil(BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) { other.execute("DO SLEEP(0.005)"); }
+        while (!condition.getAsBoolean()) {
+            other.execute("DO SLEEP(0.005)");
+        }
     }
 }

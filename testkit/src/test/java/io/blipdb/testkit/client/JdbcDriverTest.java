@@ -8,13 +8,13 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.sql.CallableStatement;
 import java.sql.Connection;
-import java.sql.Types;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.Savepoint;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -72,8 +72,8 @@ class JdbcDriverTest {
     }
 
     @Test
-void callableStatementPassesParametersAndResultSets() throws SQLException {
-database.execute("""
+    void callableStatementPassesParametersAndResultSets() throws SQLException {
+        database.execute("""
         CREATE PROCEDURE sell(IN new_seat VARCHAR(10), INOUT amount DECIMAL(6, 2), OUT receipt VARCHAR(20)) BEGIN
           START TRANSACTION;
           INSERT INTO ticket (event_id, seat, price) VALUES (2, new_seat, amount);
@@ -81,28 +81,29 @@ database.execute("""
           COMMIT;
           SET amount = amount * 2, receipt = CONCAT('sold ', new_seat);
         END""");
-database.execute("CREATE FUNCTION add_fee(price INT) RETURNS INT DETERMINISTIC RETURN price + 2");
-try (Connection connection = pool.getConnection();
-CallableStatement sale = connection.prepareCall("{call sell(?, ?, ?)}");
-CallableStatement fee = connection.prepareCall("{? = call add_fee(?)}")) {
-sale.setString(1, "C7");
-sale.setBigDecimal(2, new BigDecimal("1.25"));
-sale.registerOutParameter(2, Types.DECIMAL);
-sale.registerOutParameter(3, Types.VARCHAR);
-fee.registerOutParameter(1, Types.INTEGER);
-fee.setInt(2, 5);
+        database.execute("CREATE FUNCTION add_fee(price INT) RETURNS INT DETERMINISTIC RETURN price + 2");
+        try (Connection connection = pool.getConnection();
+                CallableStatement sale = connection.prepareCall("{call sell(?, ?, ?)}");
+                CallableStatement fee = connection.prepareCall("{? = call add_fee(?)}")) {
+            sale.setString(1, "C7");
+            sale.setBigDecimal(2, new BigDecimal("1.25"));
+            sale.registerOutParameter(2, Types.DECIMAL);
+            sale.registerOutParameter(3, Types.VARCHAR);
+            fee.registerOutParameter(1, Types.INTEGER);
+            fee.setInt(2, 5);
 
-assertThat(readColumn(sale.executeQuery(), 1)).containsExactly("C7");
-assertThat(sale.getBigDecimal(2)).isEqualByComparingTo("2.5");
-assertThat(sale.getString("receipt")).isEqualTo("sold C7");
-fee.execute();
-assertThat(fee.getInt(1)).isEqualTo(7);
-connection.rollback();
-assertThat(database.execute("SELECT price FROM ticket WHERE seat = 'C7'")).containsExactly("1.25");
-}
-}
+            assertThat(readColumn(sale.executeQuery(), 1)).containsExactly("C7");
+            assertThat(sale.getBigDecimal(2)).isEqualByComparingTo("2.5");
+            assertThat(sale.getString("receipt")).isEqualTo("sold C7");
+            fee.execute();
+            assertThat(fee.getInt(1)).isEqualTo(7);
+            connection.rollback();
+            assertThat(database.execute("SELECT price FROM ticket WHERE seat = 'C7'"))
+                    .containsExactly("1.25");
+        }
+    }
 
-@Test
+    @Test
     void generatedKeysAreRightAndIncreaseWhileNodesTakeTurns() throws SQLException {
         database.execute("CREATE TABLE outbox (id INT AUTO_INCREMENT PRIMARY KEY, position INT)");
         List<String> keys = new ArrayList<>();

@@ -155,7 +155,7 @@ final class ProgramGenerator {
     }
 
     /** Within a function or trigger a write has one row, because MySQL keeps the earlier rows of one that fails there. */
-private String generateSimpleStatement() {
+    private String generateSimpleStatement() {
         boolean isProcedure = procedureNumber >= 0;
         String table = isProcedure ? choose("main", "main", "side") : "side";
         return switch (random.nextInt(isProcedure ? 22 : 14)) {

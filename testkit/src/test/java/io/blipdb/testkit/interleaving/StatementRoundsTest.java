@@ -66,19 +66,19 @@ class StatementRoundsTest {
     }
 
     @Test
-void callThatContainsItsTransaction() {
-for (String procedure : List.of(
-"rename_event() BEGIN START TRANSACTION; SELECT name INTO @name FROM events WHERE id = 4 FOR UPDATE; UPDATE events SET name = CONCAT(@name, '+') WHERE id = 4; UPDATE events SET name = 'y' WHERE id = 4; COMMIT; END",
-"book(n INT) BEGIN START TRANSACTION; INSERT INTO bookings VALUES (n, n, n, 0); INSERT INTO ledger (booking_id) VALUES (n); COMMIT; END")) {
-cluster.executeStatement(connection, "CREATE PROCEDURE " + procedure);
-}
-assertRounds("""
+    void callThatContainsItsTransaction() {
+        for (String procedure : List.of(
+                "rename_event() BEGIN START TRANSACTION; SELECT name INTO @name FROM events WHERE id = 4 FOR UPDATE; UPDATE events SET name = CONCAT(@name, '+') WHERE id = 4; UPDATE events SET name = 'y' WHERE id = 4; COMMIT; END",
+                "book(n INT) BEGIN START TRANSACTION; INSERT INTO bookings VALUES (n, n, n, 0); INSERT INTO ledger (booking_id) VALUES (n); COMMIT; END")) {
+            cluster.executeStatement(connection, "CREATE PROCEDURE " + procedure);
+        }
+        assertRounds("""
         1 1 0 CALL rename_event()
         1 1 0 CALL book(50)
         """);
-}
+    }
 
-@Test
+    @Test
     void hold() {
         assertRounds("""
                 0 0 0 BEGIN

@@ -114,7 +114,8 @@ class StoredProgramTransferTest {
         }
     }
 
-    private void copyByDump(Product product, int sourcePort, String sourcePassword, int targetPort, String targetPassword)
+    private void copyByDump(
+            Product product, int sourcePort, String sourcePassword, int targetPort, String targetPassword)
             throws Exception {
         Path dump = directory.resolve("dump-" + sourcePort + ".sql");
         Path mysqlDirectory = Operator.HOME.resolve("build/tools/mysql/bin");

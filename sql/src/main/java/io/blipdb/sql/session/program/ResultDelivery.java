@@ -1,11 +1,10 @@
 package io.blipdb.sql.session.program;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.program.Condition;
 import io.blipdb.program.Outcome;
 import io.blipdb.program.Request;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record ResultDelivery(Frame frame, ProgramContext context, MemoryAccount memory) {
     /** {@code result} has no rows if the statement is a STORE, which assigns the operands of {@code request}. Returns false if the statement or its assignment has failed. */
     @CanIgnoreReturnValue
-public boolean deliverResult(Request<EmbeddedStatement> request, StatementResult result) {
+    public boolean deliverResult(Request<EmbeddedStatement> request, StatementResult result) {
         EmbeddedStatement statement = request.statement();
         List<?> values = List.of();
         Condition error = result.error();
@@ -36,9 +35,11 @@ public boolean deliverResult(Request<EmbeddedStatement> request, StatementResult
                     || (statement.usage() == EmbeddedStatement.Usage.SELECT_INTO
                             && !result.rows().isEmpty())) {
                 values = takeValues(request, result);
-            } else if (statement.usage() == EmbeddedStatement.Usage.ASSIGNMENT && !result.columns().isEmpty()) {
-// As in MySQL, an expression that has been planned but fails leaves NULL.
-assignTargets(statement.targets(), List.of(TypedValue.NULL)); }
+            } else if (statement.usage() == EmbeddedStatement.Usage.ASSIGNMENT
+                    && !result.columns().isEmpty()) {
+                // As in MySQL, an expression that has been planned but fails leaves NULL.
+                assignTargets(statement.targets(), List.of(TypedValue.NULL));
+            }
         } catch (SqlException failure) {
             error = context.toHandledCondition(failure);
         }
@@ -58,7 +59,7 @@ assignTargets(statement.targets(), List.of(TypedValue.NULL)); }
                 };
         context.getState().setRowCount(rowCount);
         frame.getInterpreter().completeRequest(new Outcome(values, conditions, error, rowCount));
-return error == null;
+        return error == null;
     }
 
     private List<?> takeValues(Request<EmbeddedStatement> request, StatementResult result) {

@@ -1,14 +1,13 @@
 package io.blipdb.testkit.history.workload;
 
-import java.util.List;
 import io.blipdb.testkit.history.checker.OutcomeChecker;
-import java.util.random.RandomGenerator;
-import java.sql.SQLException;
-import io.blipdb.testkit.history.client.SqlConnection;
 import io.blipdb.testkit.history.checker.Violations;
-
 import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.Session;
+import io.blipdb.testkit.history.client.SqlConnection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Calls a procedure that commits, waits, and commits again. A failed call may keep its first step, but no step may happen twice. */
 final class MultiCommitCallWorkload implements Workload {
@@ -31,7 +30,8 @@ final class MultiCommitCallWorkload implements Workload {
 
     @Override
     public List<String> getInvariantQueries() {
-        return List.of("SELECT call_id FROM call_steps GROUP BY call_id HAVING COUNT(*) <> MAX(step) OR MIN(step) <> 1");
+        return List.of(
+                "SELECT call_id FROM call_steps GROUP BY call_id HAVING COUNT(*) <> MAX(step) OR MIN(step) <> 1");
     }
 
     @Override
@@ -41,7 +41,13 @@ final class MultiCommitCallWorkload implements Workload {
     }
 
     @Override
-    public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations) throws SQLException {
-        OutcomeChecker.checkRows(history, connection.executeSql("SELECT call_id FROM call_steps WHERE step = 2").rows(), violations);
+    public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations)
+            throws SQLException {
+        OutcomeChecker.checkRows(
+                history,
+                connection
+                        .executeSql("SELECT call_id FROM call_steps WHERE step = 2")
+                        .rows(),
+                violations);
     }
 }

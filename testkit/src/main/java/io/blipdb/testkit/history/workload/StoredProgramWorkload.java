@@ -1,20 +1,19 @@
 package io.blipdb.testkit.history.workload;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.blipdb.sql.catalog.Column;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.Map;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.testkit.history.checker.OutcomeChecker;
-import java.util.random.RandomGenerator;
-import java.sql.SQLException;
-import io.blipdb.testkit.history.client.SqlConnection;
 import io.blipdb.testkit.history.checker.Violations;
-
+import io.blipdb.testkit.history.client.Isolation;
 import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.Session;
-import io.blipdb.testkit.history.client.Isolation;
+import io.blipdb.testkit.history.client.SqlConnection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 
 /**
  * Sells the units of one show at a time through procedures, which contain their transaction or are part of the client's.
@@ -93,7 +92,9 @@ final class StoredProgramWorkload implements Workload {
     }
 
     @Override
-    public List<Column> getAlterableColumns() { return List.of(new Column("call_shows", "sold")); }
+    public List<Column> getAlterableColumns() {
+        return List.of(new Column("call_shows", "sold"));
+    }
 
     @Override
     public void runOperation(Session session, RandomGenerator random) throws SQLException {
@@ -103,11 +104,13 @@ final class StoredProgramWorkload implements Workload {
         long unit;
         if (isInTransaction) {
             session.beginTransaction(Isolation.SERIALIZABLE);
-            unit = session.executeSql("CALL sell_in_transaction(?, ?)", sale, show).getNumber();
+            unit = session.executeSql("CALL sell_in_transaction(?, ?)", sale, show)
+                    .getNumber();
         } else {
             // If the outcome stays unknown, the row may exist with any unit.
             session.expectRow(sale);
-            unit = session.executeSql("CALL sell(?, ?, ?)", sale, show, random.nextInt(4) == 0).getNumber();
+            unit = session.executeSql("CALL sell(?, ?, ?)", sale, show, random.nextInt(4) == 0)
+                    .getNumber();
             session.clearExpectedRows();
         }
         if (unit == 0) {
@@ -116,17 +119,24 @@ final class StoredProgramWorkload implements Workload {
             session.expectRow(sale);
             reportedUnits.put(sale, unit);
         }
-        if (isInTransaction) { session.commitTransaction(); }
+        if (isInTransaction) {
+            session.commitTransaction();
+        }
     }
 
     @Override
-    public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations) throws SQLException {
-        List<List<String>> sales = connection.executeSql("SELECT id, unit FROM call_sales").rows();
+    public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations)
+            throws SQLException {
+        List<List<String>> sales =
+                connection.executeSql("SELECT id, unit FROM call_sales").rows();
         OutcomeChecker.checkRows(history, Lists.transform(sales, row -> row.subList(0, 1)), violations);
         for (List<String> sale : sales) {
             Long reportedUnit = reportedUnits.get(Long.valueOf(sale.getFirst()));
             if (reportedUnit != null && reportedUnit != Long.parseLong(sale.getLast())) {
-                violations.add(Violations.Kind.WRONG_ANSWER, "the CALL of operation %s returned unit %d, but stored %s".formatted(sale.getFirst(), reportedUnit, sale.getLast()));
+                violations.add(
+                        Violations.Kind.WRONG_ANSWER,
+                        "the CALL of operation %s returned unit %d, but stored %s"
+                                .formatted(sale.getFirst(), reportedUnit, sale.getLast()));
             }
         }
     }

@@ -23,7 +23,10 @@ public enum WorkloadType {
     AUTO_INCREMENT,
     UNKNOWN_OUTCOME,
     INTERRUPTED_TRANSACTION,
-    EXTERNAL_EFFECT, STORED_PROGRAM, MULTI_COMMIT_CALL, TABLE_LOCK,
+    EXTERNAL_EFFECT,
+    STORED_PROGRAM,
+    MULTI_COMMIT_CALL,
+    TABLE_LOCK,
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
 
@@ -57,8 +60,8 @@ public enum WorkloadType {
                         case INTERRUPTED_TRANSACTION -> new InterruptedTransactionWorkload();
                         case EXTERNAL_EFFECT -> new ExternalEffectWorkload();
                         case STORED_PROGRAM -> new StoredProgramWorkload();
-case MULTI_COMMIT_CALL -> new MultiCommitCallWorkload();
-case TABLE_LOCK -> new TableLockWorkload();
+                        case MULTI_COMMIT_CALL -> new MultiCommitCallWorkload();
+                        case TABLE_LOCK -> new TableLockWorkload();
                         case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
                     });
         }
