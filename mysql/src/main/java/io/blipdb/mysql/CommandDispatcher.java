@@ -4,6 +4,7 @@ import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.mysql.result.ResponseWriter;
 import io.blipdb.mysql.result.RowFormat;
+import io.blipdb.mysql.statement.ResultCursor;
 import io.blipdb.mysql.statement.StatementHandle;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.sql.catalog.TemporarySchema;
@@ -119,11 +120,10 @@ final class CommandDispatcher {
                 case COM_STMT_RESET -> {
                     statements
                             .getHandle(readStatementId(reader), "mysqld_stmt_reset")
-                            .clearLongData();
+                            .reset();
                     output.finishWithOk();
                 }
-                case COM_STMT_FETCH ->
-                    throw new SqlException(ErrorCode.STMT_HAS_NO_OPEN_CURSOR, readStatementId(reader));
+                case COM_STMT_FETCH -> fetchRows(readStatementId(reader), reader.readInteger(4));
                 case COM_PING, COM_REGISTER_REPLICA -> output.finishWithOk();
                 case COM_BINLOG_DUMP -> startLogSender(sender -> sender.startAtPosition(reader));
                 case COM_BINLOG_DUMP_GTID -> startLogSender(sender -> sender.startAfterGtids(reader));
@@ -254,7 +254,18 @@ final class CommandDispatcher {
     private void executePrepared(PayloadReader reader) {
         StatementHandle handle = statements.startExecution(readStatementId(reader));
         responses.setRowFormat(RowFormat.BINARY);
-        session.executePrepared(handle.getStatement(), handle.readParameters(reader, getCharacterSet()));
+        @Nullable Object[] parameters = handle.readParameters(reader, getCharacterSet());
+        output.setCursorAccepted(handle.acceptsCursor());
+        session.executePrepared(handle.getStatement(), parameters);
+    }
+
+    private void fetchRows(int statementId, long rowCount) {
+        ResultCursor cursor =
+                statements.getHandle(statementId, "mysqld_stmt_fetch").findOpenCursor();
+        if (cursor == null) {
+            throw new SqlException(ErrorCode.STMT_HAS_NO_OPEN_CURSOR, statementId);
+        }
+        output.createFetch(cursor).sendRows(rowCount);
     }
 
     private void prepareStatement(String sql) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
+import io.blipdb.mysql.statement.ResultCursor;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.sql.error.ErrorCode;
@@ -146,6 +147,15 @@ final class Connection implements LoginQueue.PendingLogin {
         fileReceiver = new LocalFileReceiver(this);
         transport.requestInput(true);
         return fileReceiver.receiveFile();
+    }
+
+    /** Makes {@code cursor} end with its statement or this connection. */
+    void addCursor(ResultCursor cursor) {
+        if (isClosed) {
+            cursor.close();
+        } else {
+            dispatcher.getStatements().addCursor(cursor);
+        }
     }
 
     void closeIfDrained() {
@@ -328,9 +338,9 @@ final class Connection implements LoginQueue.PendingLogin {
         loop.removeConnection(this);
     }
 
-    /** Long data belongs to the execution that follows it. */
+    /** Long data belongs to the execution that follows it, and a cursor to the one before. */
     private boolean isReceivingRequest() {
-        return assembler.hasPartialPayload() || dispatcher.getStatements().hasLongData();
+        return assembler.hasPartialPayload() || dispatcher.getStatements().hasUnexportedState();
     }
 
     private void processInput() {

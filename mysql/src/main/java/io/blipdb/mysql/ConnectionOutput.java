@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.result.ResponseWriter;
+import io.blipdb.mysql.statement.ResultCursor;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -33,15 +34,23 @@ final class ConnectionOutput implements Client {
     private final Transport transport;
     private final EventLoop eventLoop;
     private final PacketWriter packets = new PacketWriter();
+    private final SqlEngine engine;
     private final Session session;
     private final ResponseWriter responses;
 
     /** Whether rows of the current request were sent, or one of its statements has succeeded. */
     private volatile boolean hasPartialResponse;
 
+    /** Only a result that exceeds the buffer gets a cursor, since a session with one cannot move. */
+    private boolean acceptsCursor;
+
+    /** Receives the rows of the current statement. */
+    private volatile @Nullable ResultCursor cursor;
+
     ConnectionOutput(Connection connection, Transport transport, SqlEngine engine, long connectionId) {
         this.connection = connection;
         this.transport = transport;
+        this.engine = engine;
         eventLoop = transport.getEventLoop();
         session = connectionId == 0 ? engine.openSession(this) : engine.openSession(this, connectionId);
         responses = new ResponseWriter(packets, session);
@@ -57,6 +66,15 @@ final class ConnectionOutput implements Client {
 
     ResponseWriter getResponses() {
         return responses;
+    }
+
+    /** Applies to the current request. */
+    void setCursorAccepted(boolean isAccepted) {
+        acceptsCursor = isAccepted;
+    }
+
+    CursorFetch createFetch(ResultCursor fetchedCursor) {
+        return new CursorFetch(connection, engine, fetchedCursor);
     }
 
     @Override
@@ -119,6 +137,19 @@ final class ConnectionOutput implements Client {
 
     @Override
     public CompletableFuture<?> flushOutput() {
+        if (acceptsCursor && !session.isInCall()) {
+            acceptsCursor = false;
+            ResultCursor opened = ResultCursor.tryOpen(engine);
+            if (opened != null) {
+                cursor = opened;
+                runOnEventLoop(() -> connection.addCursor(opened));
+            }
+        }
+        ResultCursor filledCursor = cursor;
+        if (filledCursor != null) {
+            filledCursor.appendChunk(responses.takeRows());
+            return CompletableFuture.completedFuture(true);
+        }
         hasPartialResponse = true;
         CompletableFuture<?> written = transport.flushPackets(packets);
         responses.markDiscardOffset();
@@ -137,7 +168,14 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void finishResultSet(boolean hasMoreResults) {
-        responses.writeEndOfResult(hasMoreResults);
+        ResultCursor filledCursor = cursor;
+        if (filledCursor == null) {
+            responses.writeEndOfResult(hasMoreResults);
+        } else {
+            cursor = null;
+            filledCursor.setLastChunk(responses.takeRows());
+            responses.writeCursorOpening();
+        }
         finishStatement(hasMoreResults);
     }
 
@@ -160,6 +198,11 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void finishWithError(SqlException error) {
+        ResultCursor filledCursor = cursor;
+        if (filledCursor != null) {
+            cursor = null;
+            filledCursor.close();
+        }
         connection.recordError(error);
         responses.discardResultSet();
         responses.writeError(error);
@@ -248,6 +291,7 @@ final class ConnectionOutput implements Client {
         if (hasPartialResponse) {
             hasPartialResponse = false;
         }
+        acceptsCursor = false;
         transport.finishRequest(packets, isRefused);
         packets.releaseBuffer();
         connection.expectCommand();

@@ -156,7 +156,7 @@ final class SessionExporter {
     }
 
     private boolean canExportSettings() {
-        return connection.isAuthenticated() && migration.isResumable() && !statements.hasLongData();
+        return connection.isAuthenticated() && migration.isResumable() && !statements.hasUnexportedState();
     }
 
     private List<StateEntry> listStatementChanges() {

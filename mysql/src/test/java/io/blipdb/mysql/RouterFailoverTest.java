@@ -103,6 +103,24 @@ class RouterFailoverTest {
         assertThat(queryText(direct, "SELECT GROUP_CONCAT(id) FROM sale")).isEqualTo(Long.toString(reportedId));
     }
 
+    @Test
+    void sessionMovesAfterItsCursorIsExhaustedAndBesideASmallResult() throws Exception {
+        client.close();
+        client = connect(router.getPort(), "test?useCursorFetch=true&defaultFetchSize=1", "root");
+        try (PreparedStatement query = client.prepare("SELECT id, REPEAT('x', ?) FROM event ORDER BY id", 200_000)) {
+            ResultSet large = query.executeQuery();
+            assertThat(List.of(large.next(), large.next(), large.next())).containsExactly(true, true, false);
+            query.setInt(1, 1);
+            ResultSet small = query.executeQuery();
+
+            startFault(Fault.CONNECTION_CLOSED);
+
+            assertThat(queryText(client, "SELECT 'moved'")).isEqualTo("moved");
+            assertThat(List.of(small.next(), small.next(), small.next())).containsExactly(true, true, false);
+            endFaults(Fault.CONNECTION_CLOSED);
+        }
+    }
+
     /** With TLS, the client's first three chunks are its TLS request, its hello, and the end of the TLS handshake. */
     @ParameterizedTest
     @CsvSource({

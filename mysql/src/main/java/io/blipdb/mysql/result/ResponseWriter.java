@@ -19,6 +19,7 @@ import io.blipdb.sql.session.program.BufferedResultSet;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.codec.CellSelection;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ public final class ResponseWriter {
     private static final int STATUS_IN_TRANSACTION = 1;
     private static final int STATUS_AUTOCOMMIT = 1 << 1;
     private static final int STATUS_MORE_RESULTS = 1 << 3;
+    private static final int STATUS_CURSOR_EXISTS = 1 << 6;
+    private static final int STATUS_LAST_ROW_SENT = 1 << 7;
     private static final int STATUS_NO_BACKSLASH_ESCAPES = 1 << 9;
     private static final int STATUS_OUT_PARAMETERS = 1 << 12;
     private static final int MAX_WARNING_COUNT = 0xFFFF;
@@ -46,6 +49,8 @@ public final class ResponseWriter {
     private @Nullable ResultDescription unsentDescription;
 
     private boolean isWritingOutParameters;
+    private int cursorStatus;
+    private int rowsOffset;
     private int discardOffset;
     private int discardSequenceId;
 
@@ -104,10 +109,31 @@ public final class ResponseWriter {
                 rowFormat,
                 columns,
                 session.getVariables().getStatementSettings().timeZone());
-        writer.startPacket();
-        writer.writeLengthEncodedInteger(columns.types().length);
-        writer.endPacket();
+        writeColumnCount(columns);
         writeDefinitions(columns);
+        rowsOffset = writer.getSizeBytes();
+    }
+
+    /** Removes and returns the row packets of the current result set, none of which may have been sent. */
+    public byte[] takeRows() {
+        byte[] packets = writer.toByteArray();
+        writer.truncate(rowsOffset);
+        return Arrays.copyOfRange(packets, rowsOffset, packets.length);
+    }
+
+    /** Ends a result set whose rows {@link #takeRows} has moved to a cursor. Its status replaces the definitions' EOF. */
+    public void writeCursorOpening() {
+        ColumnDefinitions columns = ColumnDefinitions.of(requireNonNull(unsentDescription), getResultCharacterSet());
+        discardResultSet();
+        writeColumnCount(columns);
+        writer.writePackets(columns.packets());
+        writeCursorStatus(true);
+    }
+
+    public void writeCursorStatus(boolean isOpen) {
+        cursorStatus = isOpen ? STATUS_CURSOR_EXISTS : STATUS_LAST_ROW_SENT;
+        writeEndOfResult(false);
+        cursorStatus = 0;
     }
 
     public void writeRow(@Nullable Object[] values) {
@@ -200,6 +226,12 @@ public final class ResponseWriter {
         writer.endPacket();
     }
 
+    private void writeColumnCount(ColumnDefinitions columns) {
+        writer.startPacket();
+        writer.writeLengthEncodedInteger(columns.types().length);
+        writer.endPacket();
+    }
+
     private void writeDefinitions(ColumnDefinitions columns) {
         writer.writePackets(columns.packets());
         if (columns.types().length > 0 && !capabilities.contains(Capabilities.DEPRECATE_EOF)) {
@@ -237,6 +269,7 @@ public final class ResponseWriter {
         return (session.getState().getTransaction().isOpen() ? STATUS_IN_TRANSACTION : 0)
                 | (session.getVariables().isAutocommitEnabled() ? STATUS_AUTOCOMMIT : 0)
                 | (isWritingOutParameters ? STATUS_OUT_PARAMETERS | STATUS_MORE_RESULTS : 0)
+                | cursorStatus
                 | (hasMoreResults ? STATUS_MORE_RESULTS : 0)
                 | (session.getState().getPlanningSettings().parserOptions().noBackslashEscapes()
                         ? STATUS_NO_BACKSLASH_ESCAPES

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** A prepared statement with the protocol state that outlives one execution: parameter types and long data. */
 public final class StatementHandle {
     private static final int UNSIGNED_FLAG = 0x80;
-    private static final int FLAGS_AND_ITERATION_COUNT_BYTES = 5;
+    private static final int READ_ONLY_CURSOR_FLAG = 1;
+    private static final int ITERATION_COUNT_BYTES = 4;
 
     private final PreparedStatement statement;
     private final InputBudget longDataBudget;
@@ -36,6 +37,8 @@ public final class StatementHandle {
     private byte @Nullable [] exportedState;
 
     private boolean isExportCurrent;
+    private boolean acceptsCursor;
+    private @Nullable ResultCursor cursor;
 
     StatementHandle(PreparedStatement statement, InputBudget longDataBudget) {
         this.statement = statement;
@@ -73,8 +76,8 @@ public final class StatementHandle {
         return isExportCurrent;
     }
 
-    boolean hasLongData() {
-        return !longData.isEmpty() || longDataError != null;
+    boolean hasUnexportedState() {
+        return !longData.isEmpty() || longDataError != null || findOpenCursor() != null;
     }
 
     /** Reads COM_STMT_SEND_LONG_DATA from after its statement id. */
@@ -100,7 +103,7 @@ public final class StatementHandle {
         }
     }
 
-    public void clearLongData() {
+    private void clearLongData() {
         if (!longData.isEmpty()) {
             longData = Collections.emptyMap();
             longDataBudget.releaseAll();
@@ -108,16 +111,38 @@ public final class StatementHandle {
         longDataError = null;
     }
 
-    /**
-     * Reads COM_STMT_EXECUTE from after its statement id. A request for a cursor is declined, as the protocol allows:
-     * the rows follow at once.
-     */
+    /** Returns whether the latest execution has asked for a cursor. */
+    public boolean acceptsCursor() {
+        return acceptsCursor;
+    }
+
+    public @Nullable ResultCursor findOpenCursor() {
+        return cursor != null && cursor.isOpen() ? cursor : null;
+    }
+
+    /** Closes the previous cursor. */
+    void setCursor(@Nullable ResultCursor newCursor) {
+        if (cursor != null) {
+            cursor.close();
+        }
+        cursor = newCursor;
+    }
+
+    /** Discards long data and closes the cursor, as for COM_STMT_RESET. */
+    public void reset() {
+        clearLongData();
+        setCursor(null);
+    }
+
+    /** Reads COM_STMT_EXECUTE from after its statement id. */
     public @Nullable Object[] readParameters(PayloadReader reader, CharacterSet characterSet) {
+        setCursor(null);
         try {
             if (longDataError != null) {
                 throw longDataError;
             }
-            reader.skipBytes(FLAGS_AND_ITERATION_COUNT_BYTES);
+            acceptsCursor = (reader.readByte() & READ_ONLY_CURSOR_FLAG) != 0;
+            reader.skipBytes(ITERATION_COUNT_BYTES);
             @Nullable Object[] values = new Object[parameterCount];
             if (values.length > 0) {
                 readValues(reader, characterSet, values);

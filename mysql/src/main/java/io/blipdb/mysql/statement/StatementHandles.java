@@ -1,5 +1,7 @@
 package io.blipdb.mysql.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PayloadReader;
@@ -21,7 +23,7 @@ public final class StatementHandles {
     private final IntObjectHashMap<StatementHandle> handles = new IntObjectHashMap<>();
     private int lastId;
     private int executedId;
-    private boolean mayHaveLongData;
+    private boolean mayHaveUnexportedState;
 
     /** The handles whose exported state differs from a router's copy, or null if there are none. */
     private @Nullable Set<Integer> changedIds;
@@ -70,14 +72,22 @@ public final class StatementHandles {
     public void appendLongData(int id, PayloadReader reader, int maxValueBytes) {
         StatementHandle handle = handles.get(id);
         if (handle != null) {
-            mayHaveLongData = true;
+            mayHaveUnexportedState = true;
             handle.appendLongData(reader, maxValueBytes);
         }
     }
 
-    public boolean hasLongData() {
-        mayHaveLongData = mayHaveLongData && handles.values().stream().anyMatch(StatementHandle::hasLongData);
-        return mayHaveLongData;
+    /** Gives {@code cursor} to the handle that the current request executes. */
+    public void addCursor(ResultCursor cursor) {
+        mayHaveUnexportedState = true;
+        requireNonNull(findExecutedHandle()).setCursor(cursor);
+    }
+
+    /** Returns whether a handle has long data or an open cursor, which exist only on this node. */
+    public boolean hasUnexportedState() {
+        mayHaveUnexportedState =
+                mayHaveUnexportedState && handles.values().stream().anyMatch(StatementHandle::hasUnexportedState);
+        return mayHaveUnexportedState;
     }
 
     public void startTrackingChanges() {
@@ -121,7 +131,7 @@ public final class StatementHandles {
             if (changedIds == null || !changedIds.remove(id) || handle.wasExported()) {
                 markChange(id);
             }
-            handle.clearLongData();
+            handle.reset();
             handle.getStatement().close();
         }
     }

@@ -286,6 +286,11 @@ public final class Session implements AutoCloseable {
         recorder.preventExport();
     }
 
+    /** Returns whether the current statement is a CALL, which can have several result sets. */
+    public boolean isInCall() {
+        return call != null;
+    }
+
     StatementRequest getRequest() {
         return requireNonNull(execution).getRequest();
     }

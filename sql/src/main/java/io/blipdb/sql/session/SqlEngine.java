@@ -247,7 +247,7 @@ public final class SqlEngine implements AutoCloseable {
         workers.close();
     }
 
-    void executeOnWorker(Runnable task) {
+    public void executeOnWorker(Runnable task) {
         getCounter(StatusCounter.WORKER_TASKS).increment();
         workers.execute(task);
     }
@@ -262,7 +262,7 @@ public final class SqlEngine implements AutoCloseable {
         return forcedFallbacks;
     }
 
-    SpillFile createSpillFile() {
+    public SpillFile createSpillFile() {
         getCounter(StatusCounter.SPILL_FILES).increment();
         return spillDirectory.createFile();
     }
