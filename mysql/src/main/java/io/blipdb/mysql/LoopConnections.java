@@ -23,6 +23,7 @@ final class LoopConnections {
 
     LoopConnections(EventExecutor eventLoop, ServerResources resources) {
         this.resources = resources;
+        eventLoop.execute(resources.engine()::registerEventLoop);
         loginQueue = new LoginQueue(eventLoop);
         // Unlike a submitted task, a task that another task schedules does not run before the next poll.
         requestQueue = new RequestQueue(task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS));

@@ -9,18 +9,24 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.RowWork;
+import io.blipdb.sql.session.plan.WorkHistory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a running statement whether it may block, and whether it was interrupted by KILL or a timeout. */
+/**
+ * Admits the work of a statement, and tells it whether it may block, and whether it was interrupted by KILL or a timeout.
+ */
 final class ExecutionControl {
     /** About a millisecond of work, which bounds the delay for the other connections of an event loop. */
     private static final int EVENT_LOOP_ROW_BUDGET = 1000;
 
     /** A statement that exceeds this on a worker is long-running. */
     private static final int SHORT_STATEMENT_ROW_BUDGET = 20 * EVENT_LOOP_ROW_BUDGET;
+
+    /** Planning a longer text costs about as much as {@link #EVENT_LOOP_ROW_BUDGET}. */
+    private static final int MAX_SHORT_TEXT_LENGTH = 4096;
 
     private static final int MIN_COUNTED_VALUE_BYTES = 2048;
     private static final int VALUE_BYTES_PER_WEIGHT = 128;
@@ -37,7 +43,8 @@ final class ExecutionControl {
     private long grantedWeight;
     private long remainingWeight;
     private boolean isLongRunning;
-    private boolean isExpectedToBeShort;
+    private boolean hasExceededEventLoopBudget;
+    private @Nullable WorkHistory workHistory;
     private LongTaskScheduler.@Nullable Task longTask;
     private @Nullable MemoryAccount threadMemory;
     private @Nullable ExecutionContext nestedContext;
@@ -56,10 +63,36 @@ final class ExecutionControl {
 
     void startPhase(boolean isOnWorker) {
         canBlock = isOnWorker;
-        // In a burst of long statements, the first 20,000 rows of each would fill the heap and the pool's queue.
-        int rowBudget = isOnWorker && isExpectedToBeShort ? SHORT_STATEMENT_ROW_BUDGET : EVENT_LOOP_ROW_BUDGET;
-        grantedWeight = (long) rowBudget * RowWork.KEYED.getWeight();
+        grantedWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
         remainingWeight = grantedWeight;
+    }
+
+    /** Takes a slot before a long text is planned. An event loop does so only while other statements wait for one. */
+    void admitPlanning(int textLength) {
+        if (textLength > MAX_SHORT_TEXT_LENGTH && (canBlock || workers.isSaturated())) {
+            takeSlot();
+        }
+    }
+
+    /**
+     * Makes an execution take a slot before its first row, unless it is known to be short. Otherwise a burst of a thousand
+     * would take a thousand budgets. An event loop tries an unknown plan while no other statement waits for a slot.
+     */
+    void admitExecution(WorkHistory history, boolean usesTransaction) {
+        workHistory = history;
+        if (!usesTransaction || (history.predictsShortExecution() && !hasExceededEventLoopBudget)) {
+            return;
+        }
+        if (canBlock || history.predictsLongExecution() || workers.isSaturated()) {
+            takeSlot();
+        }
+    }
+
+    /** Records the cost of the admitted execution, which has succeeded. */
+    void recordCompletion() {
+        if (workHistory != null) {
+            workHistory.recordCompletion(hasExceededRowCount(EVENT_LOOP_ROW_BUDGET), isWithinShortBudget());
+        }
     }
 
     void endPhase() {
@@ -78,19 +111,16 @@ final class ExecutionControl {
         return isLongRunning;
     }
 
-    /** Returns whether the current phase has done more work than an event loop allows. */
-    boolean hasExceededEventLoopBudget() {
-        return longTask != null || (canBlock && hasExceededRowCount(EVENT_LOOP_ROW_BUDGET));
-    }
-
     /** Returns whether the current phase has done no more work than a short statement on a worker may. */
-    boolean isWithinShortBudget() {
+    private boolean isWithinShortBudget() {
         return !hasExceededRowCount(SHORT_STATEMENT_ROW_BUDGET);
     }
 
-    /** Keeps the statement out of the queue of long ones until it has used the whole budget of a short one. */
-    void setExpectedToBeShort(boolean expectedToBeShort) {
-        isExpectedToBeShort = expectedToBeShort;
+    private boolean isExpectedToBeShort() {
+        if (workHistory != null && workHistory.isWithinShortBudget()) {
+            return !isLongRunning;
+        }
+        return !hasExceededEventLoopBudget && (workHistory == null || !workHistory.predictsLongExecution());
     }
 
     private boolean hasExceededRowCount(int rowCount) {
@@ -127,6 +157,11 @@ final class ExecutionControl {
         }
     }
 
+    /** A result that must be streamed is long, however few rows it has. */
+    void countFullOutputBuffer() {
+        countWeight((long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight());
+    }
+
     void countComparisons(long comparisonCount) {
         countWeight(comparisonCount * RowWork.KEYED.getWeight() / COMPARISONS_PER_ROW);
     }
@@ -142,16 +177,30 @@ final class ExecutionControl {
     }
 
     private void extendBudget() {
-        if (longTask == null) {
-            requireWorkerThread();
-            longTask = workers.createLongTask();
+        if (!hasExceededEventLoopBudget && hasExceededRowCount(EVENT_LOOP_ROW_BUDGET)) {
+            hasExceededEventLoopBudget = true;
+            if (workHistory != null) {
+                workHistory.recordLongExecution();
+            }
         }
-        isLongRunning |= !isWithinShortBudget();
-        awaitSlot();
-        HeapBackpressure.awaitHeadroom();
+        isLongRunning |= canBlock && !isWithinShortBudget();
+        takeSlot();
+        checkInterruption();
+        if (hasExceededEventLoopBudget) {
+            HeapBackpressure.awaitHeadroom();
+        }
         long addedWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight() - remainingWeight;
         grantedWeight += addedWeight;
         remainingWeight += addedWeight;
+    }
+
+    /** An interruption ends the wait, and is left to the caller. */
+    private void takeSlot() {
+        requireWorkerThread();
+        if (longTask == null) {
+            longTask = workers.createLongTask();
+        }
+        awaitSlot();
     }
 
     void interrupt(ErrorCode reason) {
@@ -191,21 +240,21 @@ final class ExecutionControl {
     /** Blocks until {@code future} completes, and throws its failure or the interruption of the statement. */
     void awaitCompletion(CompletableFuture<?> future) {
         prepareToBlock();
-        awaitUnlessInterrupted(future);
+        awaitUntilInterrupted(future);
         // A result is flushed more often than the budget ends, so a thousand of them would otherwise compute at once.
         awaitSlot();
+        checkInterruption();
     }
 
     private void awaitSlot() {
-        CompletableFuture<?> slot = longTask == null ? null : longTask.acquireSlot();
+        CompletableFuture<?> slot = longTask == null ? null : longTask.acquireSlot(isExpectedToBeShort());
         if (slot != null && !slot.isDone()) {
-            awaitUnlessInterrupted(slot);
+            awaitUntilInterrupted(slot);
         }
     }
 
-    private void awaitUnlessInterrupted(CompletableFuture<?> future) {
+    private void awaitUntilInterrupted(CompletableFuture<?> future) {
         BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, getInterruption()));
-        checkInterruption();
     }
 
     /** Blocks for {@code duration}. Returns false if the statement is interrupted first. */

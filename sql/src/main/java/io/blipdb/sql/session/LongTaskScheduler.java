@@ -1,7 +1,6 @@
 package io.blipdb.sql.session;
 
 import com.google.common.base.Ticker;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,12 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a few long tasks compute at a time, oldest first, which bounds both their CPU use and the heap that they hold. A slot
- * is a lease: a task that blocks, perhaps for a lock of a queued task, stops renewing it, so the queue cannot deadlock.
- * Thread-safe.
+ * Lets a few tasks compute at a time, oldest first, which bounds both their CPU use and the heap that they hold. Tasks that
+ * are expected to be short have a queue of their own, and the two queues take turns at each renewal, so neither starves.
+ *
+ * <p>A slot is a lease: a task that blocks, perhaps for a lock of a queued task, stops renewing it, so the queue cannot
+ * deadlock. Thread-safe.
  */
 final class LongTaskScheduler {
     static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -26,16 +28,21 @@ final class LongTaskScheduler {
 
     private static final CompletableFuture<@Nullable Void> GRANTED = CompletableFuture.completedFuture(null);
 
-    private final int slotCount;
+    private static final Comparator<Task> QUEUE_ORDER = Comparator.comparingLong(task -> task.queueNumber);
+
+    private final IntSupplier slotCount;
     private final Ticker ticker;
     private final Executor leaseTimer;
     private final List<Task> runningTasks = new ArrayList<>();
-    private final Queue<Task> queuedTasks = new PriorityQueue<>(Comparator.comparingLong(task -> task.queueNumber));
+    private final Queue<Task> shortTasks = new PriorityQueue<>(QUEUE_ORDER);
+    private final Queue<Task> longTasks = new PriorityQueue<>(QUEUE_ORDER);
+    private volatile boolean hasQueuedTasks;
+    private boolean wasLastGrantShort;
     private long lastQueueNumber;
     private boolean isTimerStarted;
 
     /** {@code leaseTimer} runs each of its commands after {@link #LEASE_NANOS}. */
-    LongTaskScheduler(int slotCount, Ticker ticker, Executor leaseTimer) {
+    LongTaskScheduler(IntSupplier slotCount, Ticker ticker, Executor leaseTimer) {
         this.slotCount = slotCount;
         this.ticker = ticker;
         this.leaseTimer = leaseTimer;
@@ -46,6 +53,10 @@ final class LongTaskScheduler {
         return new Task(++lastQueueNumber, isBlocked);
     }
 
+    boolean hasQueuedTasks() {
+        return hasQueuedTasks;
+    }
+
     private synchronized void onLeaseTimer() {
         isTimerStarted = false;
         grantSlots();
@@ -53,19 +64,25 @@ final class LongTaskScheduler {
 
     private void grantSlots() {
         long nowNanos = ticker.read();
-        if (!queuedTasks.isEmpty()) {
+        if (countQueuedTasks() > 0) {
             runningTasks.removeIf(task -> nowNanos - task.renewalNanos > LEASE_NANOS && task.isBlocked.getAsBoolean());
         }
-        while (runningTasks.size() < slotCount && !queuedTasks.isEmpty()) {
-            Task task = queuedTasks.remove();
+        while (countQueuedTasks() > 0 && runningTasks.size() < slotCount.getAsInt()) {
+            wasLastGrantShort = longTasks.isEmpty() || (!wasLastGrantShort && !shortTasks.isEmpty());
+            Task task = (wasLastGrantShort ? shortTasks : longTasks).remove();
             runningTasks.add(task);
             task.renewalNanos = nowNanos;
             task.grant.complete(null);
         }
-        if (!queuedTasks.isEmpty() && !isTimerStarted) {
+        hasQueuedTasks = countQueuedTasks() > 0;
+        if (hasQueuedTasks && !isTimerStarted) {
             isTimerStarted = true;
             leaseTimer.execute(this::onLeaseTimer);
         }
+    }
+
+    private int countQueuedTasks() {
+        return shortTasks.size() + longTasks.size();
     }
 
     final class Task {
@@ -81,14 +98,11 @@ final class LongTaskScheduler {
         }
 
         /** Takes or renews a slot. The task may continue once the result completes. */
-        CompletableFuture<@Nullable Void> acquireSlot() {
+        CompletableFuture<@Nullable Void> acquireSlot(boolean isExpectedToBeShort) {
             synchronized (LongTaskScheduler.this) {
-                if (runningTasks.contains(this) && renewLease()) {
-                    return GRANTED;
-                }
-                runningTasks.remove(this);
+                leaveScheduler();
                 grant = new CompletableFuture<>();
-                queuedTasks.add(this);
+                (isExpectedToBeShort ? shortTasks : longTasks).add(this);
                 grantSlots();
                 return grant;
             }
@@ -97,27 +111,21 @@ final class LongTaskScheduler {
         /** Leaves the slot or the queue. If the task returns, it has its earlier position for the rest of its time slice. */
         void releaseSlot() {
             synchronized (LongTaskScheduler.this) {
-                if (runningTasks.remove(this)) {
-                    renewLease();
-                    grantSlots();
-                } else if (!grant.isDone()) {
-                    queuedTasks.remove(this);
-                }
+                leaveScheduler();
+                grantSlots();
             }
         }
 
-        /** Charges the time since the last renewal. Returns false if that ends the time slice. */
-        @CanIgnoreReturnValue
-        private boolean renewLease() {
-            long nowNanos = ticker.read();
-            usedSliceNanos += nowNanos - renewalNanos;
-            renewalNanos = nowNanos;
-            if (usedSliceNanos < TIME_SLICE_NANOS) {
-                return true;
+        private void leaveScheduler() {
+            if (runningTasks.remove(this)) {
+                usedSliceNanos += ticker.read() - renewalNanos;
+            } else if (!grant.isDone() && !shortTasks.remove(this)) {
+                longTasks.remove(this);
             }
-            usedSliceNanos = 0;
-            queueNumber = ++lastQueueNumber;
-            return false;
+            if (usedSliceNanos >= TIME_SLICE_NANOS) {
+                usedSliceNanos = 0;
+                queueNumber = ++lastQueueNumber;
+            }
         }
     }
 }

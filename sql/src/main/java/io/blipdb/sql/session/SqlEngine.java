@@ -247,6 +247,11 @@ public final class SqlEngine implements AutoCloseable {
         workers.close();
     }
 
+    /** Makes long statements leave enough cores to the calling thread, which serves connections. */
+    public void registerEventLoop() {
+        workers.addEventLoopThread(Thread.currentThread());
+    }
+
     public void executeOnWorker(Runnable task) {
         getCounter(StatusCounter.WORKER_TASKS).increment();
         workers.execute(task);

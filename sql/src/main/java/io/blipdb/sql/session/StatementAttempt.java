@@ -349,6 +349,7 @@ final class StatementAttempt implements ResultSink {
 
     private void prepareToSendRow() {
         if (client.isOutputFull()) {
+            control.countFullOutputBuffer();
             context.preventRepetition();
             control.awaitCompletion(client.flushOutput());
         }

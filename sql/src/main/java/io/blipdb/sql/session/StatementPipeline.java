@@ -160,6 +160,7 @@ final class StatementPipeline {
         if (request.isLarge()) {
             control.requireWorkerThread();
         }
+        control.admitPlanning(request.getEndOffset() - request.getOffset());
         Plan plan = attempt.resolveInitialPlan();
         needsWorker = false;
         if (transaction.isAborted() && plan.canFailTransaction(request.getParameters())) {
@@ -196,7 +197,6 @@ final class StatementPipeline {
             session.getDelayedRequestGuard().checkRequest();
         }
         boolean isLong = plan.workHistory().predictsLongExecution();
-        control.setExpectedToBeShort(plan.workHistory().isWithinShortBudget());
         needsWorker |= plan.isDefinition() || request.isLarge() || isLong;
         CompletableFuture<?> snapshot = plan.usesTransaction() ? beginInTransaction(plan, isLong) : null;
         setLockPolicy(plan);
@@ -274,10 +274,9 @@ final class StatementPipeline {
 
     private @Nullable CompletableFuture<?> execute() {
         needsWorker = false;
+        control.admitExecution(request.getPlan().workHistory(), request.getPlan().usesTransaction());
         attempt.execute();
-        request.getPlan()
-                .workHistory()
-                .recordExecution(control.hasExceededEventLoopBudget(), control.isWithinShortBudget());
+        control.recordCompletion();
         return null;
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -34,16 +35,17 @@ final class WorkerPool implements AutoCloseable {
     private final ThreadPoolExecutor platformExecutor;
     private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
+    private final Set<Thread> eventLoopThreads = ConcurrentHashMap.newKeySet();
     private final LongTaskScheduler longTasks;
 
     WorkerPool(int parallelism) {
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
-        int slotCount = Math.max(1, coreCount / 2);
+        var slotLimit = new SlotLimit(coreCount, Ticker.systemTicker(), this::readEventLoopCpuNanos);
         longTasks = new LongTaskScheduler(
-                slotCount,
+                slotLimit::getSlotCount,
                 Ticker.systemTicker(),
                 CompletableFuture.delayedExecutor(LongTaskScheduler.LEASE_NANOS, TimeUnit.NANOSECONDS, Runnable::run));
-        raiseCarrierCount(parallelism + slotCount);
+        raiseCarrierCount(parallelism + slotLimit.getMaxSlotCount());
         platformExecutor = new ThreadPoolExecutor(
                 parallelism,
                 parallelism,
@@ -78,9 +80,29 @@ final class WorkerPool implements AutoCloseable {
         };
     }
 
+    @VisibleForTesting
+    LongTaskScheduler getLongTasks() {
+        return longTasks;
+    }
+
     LongTaskScheduler.Task createLongTask() {
         Thread thread = Thread.currentThread();
         return longTasks.createTask(() -> thread.getState() != Thread.State.RUNNABLE);
+    }
+
+    /** Returns whether a statement is waiting for a slot. */
+    boolean isSaturated() {
+        return longTasks.hasQueuedTasks();
+    }
+
+    void addEventLoopThread(Thread thread) {
+        eventLoopThreads.add(thread);
+    }
+
+    private long readEventLoopCpuNanos() {
+        return eventLoopThreads.stream()
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     boolean hasRunningTask() {

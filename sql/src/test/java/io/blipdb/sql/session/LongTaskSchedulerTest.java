@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class LongTaskSchedulerTest {
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long nowNanos;
+    private int slotCount = 1;
     private boolean areTasksBlocked;
     private final Ticker ticker = new Ticker() {
         @Override
@@ -18,21 +19,21 @@ class LongTaskSchedulerTest {
             return nowNanos;
         }
     };
-    private final LongTaskScheduler scheduler = new LongTaskScheduler(1, ticker, timers::add);
+    private final LongTaskScheduler scheduler = new LongTaskScheduler(() -> slotCount, ticker, timers::add);
     private final Task first = scheduler.createTask(() -> areTasksBlocked);
     private final Task second = scheduler.createTask(() -> areTasksBlocked);
     private final Task third = scheduler.createTask(() -> areTasksBlocked);
 
     @Test
     void taskThatReturnsFromAWaitPrecedesYoungerOnes() {
-        assertThat(first.acquireSlot()).isDone();
-        var secondGrant = second.acquireSlot();
-        var thirdGrant = third.acquireSlot();
+        assertThat(first.acquireSlot(false)).isDone();
+        var secondGrant = second.acquireSlot(false);
+        var thirdGrant = third.acquireSlot(false);
         assertThat(secondGrant).isNotDone();
 
         first.releaseSlot();
         assertThat(secondGrant).isDone();
-        var firstGrant = first.acquireSlot();
+        var firstGrant = first.acquireSlot(false);
         second.releaseSlot();
 
         assertThat(firstGrant).isDone();
@@ -41,13 +42,13 @@ class LongTaskSchedulerTest {
 
     @Test
     void timeBeforeAWaitCountsTowardsTheTimeSlice() {
-        assertThat(first.acquireSlot()).isDone();
-        assertThat(second.acquireSlot()).isNotDone();
-        var thirdGrant = third.acquireSlot();
+        assertThat(first.acquireSlot(false)).isDone();
+        assertThat(second.acquireSlot(false)).isNotDone();
+        var thirdGrant = third.acquireSlot(false);
 
         nowNanos += LongTaskScheduler.TIME_SLICE_NANOS;
         first.releaseSlot();
-        var firstGrant = first.acquireSlot();
+        var firstGrant = first.acquireSlot(false);
         second.releaseSlot();
 
         assertThat(thirdGrant).isDone();
@@ -56,8 +57,8 @@ class LongTaskSchedulerTest {
 
     @Test
     void blockedTaskLosesItsSlot() {
-        assertThat(first.acquireSlot()).isDone();
-        var secondGrant = second.acquireSlot();
+        assertThat(first.acquireSlot(false)).isDone();
+        var secondGrant = second.acquireSlot(false);
 
         nowNanos += LongTaskScheduler.LEASE_NANOS + 1;
         timers.remove().run();
@@ -66,30 +67,66 @@ class LongTaskSchedulerTest {
         timers.remove().run();
 
         assertThat(secondGrant).isDone();
-        assertThat(first.acquireSlot()).isNotDone();
+        assertThat(first.acquireSlot(false)).isNotDone();
     }
 
     @Test
     void endlessTaskYieldsAfterItsTimeSlice() {
-        assertThat(first.acquireSlot()).isDone();
-        var secondGrant = second.acquireSlot();
+        assertThat(first.acquireSlot(false)).isDone();
+        var secondGrant = second.acquireSlot(false);
         for (; nowNanos < LongTaskScheduler.TIME_SLICE_NANOS; nowNanos += LongTaskScheduler.LEASE_NANOS) {
-            assertThat(first.acquireSlot()).isDone();
+            assertThat(first.acquireSlot(false)).isDone();
         }
 
-        assertThat(first.acquireSlot()).isNotDone();
+        assertThat(first.acquireSlot(false)).isNotDone();
         assertThat(secondGrant).isDone();
     }
 
     @Test
     void taskThatLeftTheQueueTakesNoSlot() {
-        assertThat(first.acquireSlot()).isDone();
-        assertThat(second.acquireSlot()).isNotDone();
-        var thirdGrant = third.acquireSlot();
+        assertThat(first.acquireSlot(false)).isDone();
+        assertThat(second.acquireSlot(false)).isNotDone();
+        var thirdGrant = third.acquireSlot(false);
 
         second.releaseSlot();
         first.releaseSlot();
 
         assertThat(thirdGrant).isDone();
+    }
+
+    @Test
+    void shortAndLongTasksTakeTurnsAtEachRenewal() {
+        assertThat(first.acquireSlot(false)).isDone();
+        var secondGrant = second.acquireSlot(true);
+        var thirdGrant = third.acquireSlot(true);
+        assertThat(scheduler.hasQueuedTasks()).isTrue();
+
+        var firstGrant = first.acquireSlot(false);
+        assertThat(secondGrant).isDone();
+        assertThat(firstGrant).isNotDone();
+
+        second.releaseSlot();
+        assertThat(firstGrant).isDone();
+        assertThat(thirdGrant).isNotDone();
+
+        first.releaseSlot();
+        assertThat(thirdGrant).isDone();
+        assertThat(scheduler.hasQueuedTasks()).isFalse();
+    }
+
+    @Test
+    void youngerTaskYieldsAtItsRenewalOnceTheSlotCountFalls() {
+        slotCount = 2;
+        assertThat(first.acquireSlot(false)).isDone();
+        assertThat(second.acquireSlot(false)).isDone();
+
+        slotCount = 1;
+        var secondGrant = second.acquireSlot(false);
+        assertThat(first.acquireSlot(false)).isDone();
+        assertThat(secondGrant).isNotDone();
+
+        slotCount = 2;
+        timers.remove().run();
+        assertThat(secondGrant).isDone();
     }
 }

@@ -60,6 +60,7 @@ public final class PlanCache {
         }
 
         Versions addPlan(Plan plan) {
+            plan.workHistory().inheritPrediction(newest.workHistory());
             if (plan.catalogVersion() < newest.catalogVersion()) {
                 return new Versions(newest, plan);
             }

@@ -19,6 +19,8 @@ public final class WorkHistory {
 
     private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
     private final AtomicInteger consecutiveLongCount = new AtomicInteger();
+    private volatile boolean hasBeenShort;
+    private volatile boolean isWithinShortBudget;
     private volatile @Nullable StatementDigest digest;
 
     /** Returns null until the first execution has ended. */
@@ -30,27 +32,41 @@ public final class WorkHistory {
         digest = newDigest;
     }
 
-    private volatile boolean isWithinShortBudget;
-
-    /** Returns whether the last execution needed no slot for long statements. It is false before the first. */
+    /** Returns whether the last execution was within the budget of a short statement on a worker. It is false before the first. */
     public boolean isWithinShortBudget() {
         return isWithinShortBudget;
+    }
+
+    /** Before the first short execution and the third long one, neither this nor {@link #predictsLongExecution} holds. */
+    public boolean predictsShortExecution() {
+        return hasBeenShort && !predictsLongExecution();
     }
 
     public boolean predictsLongExecution() {
         return consecutiveLongCount.get() >= PREDICTING_EXECUTION_COUNT;
     }
 
+    /** Called as soon as an execution exceeds the event loop's budget, so that the rest of a burst does not try. */
+    public void recordLongExecution() {
+        consecutiveLongCount.updateAndGet(count -> Math.min(count + 1, PREDICTING_EXECUTION_COUNT));
+    }
+
     /** Writes only on a change, so that the event loops share the cache line of a short statement. */
-    public void recordExecution(boolean isLong, boolean withinShortBudget) {
+    public void recordCompletion(boolean isLong, boolean withinShortBudget) {
         if (isWithinShortBudget != withinShortBudget) {
             isWithinShortBudget = withinShortBudget;
         }
-        int count = consecutiveLongCount.get();
-        int newCount = isLong ? Math.min(count + 1, PREDICTING_EXECUTION_COUNT) : 0;
-        if (newCount != count) {
-            consecutiveLongCount.set(newCount);
+        if (!isLong && (!hasBeenShort || consecutiveLongCount.get() != 0)) {
+            hasBeenShort = true;
+            consecutiveLongCount.set(0);
         }
+    }
+
+    /** Keeps a statement in its class when its plan is replaced. */
+    void inheritPrediction(WorkHistory predecessor) {
+        hasBeenShort = predecessor.hasBeenShort;
+        isWithinShortBudget = predecessor.isWithinShortBudget;
+        consecutiveLongCount.set(predecessor.consecutiveLongCount.get());
     }
 
     /** Returns whether the caller is the one that replaces the expired plan. */

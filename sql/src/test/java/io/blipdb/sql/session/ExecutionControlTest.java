@@ -1,0 +1,132 @@
+package io.blipdb.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.RowWork;
+import io.blipdb.sql.session.plan.WorkHistory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ExecutionControlTest {
+    private static final int LONG_ROW_COUNT = 5000;
+    private static final int LONG_TEXT_LENGTH = 20_000;
+
+    /** Has one slot. */
+    @AutoClose
+    private final WorkerPool workers = new WorkerPool(2);
+
+    private final WorkHistory history = new WorkHistory();
+    private final LongTaskScheduler.Task slotHolder = workers.getLongTasks().createTask(() -> false);
+    private final LongTaskScheduler.Task slotWaiter = workers.getLongTasks().createTask(() -> false);
+
+    @Test
+    void eventLoopTriesOnlyThreeExecutionsOfABurst() {
+        for (int index = 0; index < 3; index++) {
+            assertThat(countRowsOnEventLoop(LONG_ROW_COUNT)).isEqualTo(1000);
+        }
+
+        assertThat(countRowsOnEventLoop(LONG_ROW_COUNT)).isZero();
+    }
+
+    @Test
+    void onlyAPlanThatIsKnownToBeShortStaysOnTheEventLoopWhileOthersWait() {
+        occupySlots();
+        assertThat(countRowsOnEventLoop(10)).isZero();
+
+        releaseSlots();
+        assertThat(countRowsOnEventLoop(10)).isEqualTo(10);
+
+        occupySlots();
+        assertThat(countRowsOnEventLoop(10)).isEqualTo(10);
+    }
+
+    @Test
+    void longTextLeavesTheEventLoopWhileOthersWait() {
+        var control = new ExecutionControl(workers);
+        control.startPhase(false);
+        assertThatNoException().isThrownBy(() -> control.admitPlanning(LONG_TEXT_LENGTH));
+
+        occupySlots();
+
+        assertThatNoException().isThrownBy(() -> control.admitPlanning(100));
+        assertThatThrownBy(() -> control.admitPlanning(LONG_TEXT_LENGTH)).isInstanceOf(WouldBlockException.class);
+    }
+
+    @Test
+    void workerWaitsForASlotBeforeItsFirstRow() {
+        var rowCount = new AtomicInteger();
+        CompletableFuture<?> execution = startQueuedExecution(new ExecutionControl(workers), rowCount);
+        assertThat(rowCount).hasValue(0);
+
+        releaseSlots();
+
+        assertThat(execution).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(rowCount).hasValue(LONG_ROW_COUNT);
+    }
+
+    @Test
+    void interruptionEndsTheWaitForASlot() {
+        var control = new ExecutionControl(workers);
+        var rowCount = new AtomicInteger();
+        CompletableFuture<?> execution = startQueuedExecution(control, rowCount);
+
+        control.interrupt(ErrorCode.QUERY_INTERRUPTED);
+
+        assertThatThrownBy(execution::join).hasCauseInstanceOf(SqlException.class);
+        assertThat(rowCount).hasValue(0);
+        assertThat(workers.isSaturated()).isFalse();
+    }
+
+    private CompletableFuture<?> startQueuedExecution(ExecutionControl control, AtomicInteger rowCount) {
+        assertThat(slotHolder.acquireSlot(false)).isDone();
+        CompletableFuture<?> execution =
+                CompletableFuture.runAsync(() -> executeRows(control, true, LONG_ROW_COUNT, rowCount), workers::execute);
+        while (!workers.isSaturated() && !execution.isDone()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+        return execution;
+    }
+
+    /** Returns how many rows an execution processes before it ends or leaves the event loop. */
+    private int countRowsOnEventLoop(int totalRowCount) {
+        var rowCount = new AtomicInteger();
+        try {
+            executeRows(new ExecutionControl(workers), false, totalRowCount, rowCount);
+        } catch (WouldBlockException _) {
+            assertThat(rowCount).hasValueLessThan(totalRowCount);
+        }
+        return rowCount.get();
+    }
+
+    private void executeRows(ExecutionControl control, boolean isOnWorker, int totalRowCount, AtomicInteger rowCount) {
+        control.startPhase(isOnWorker);
+        try {
+            control.admitExecution(history, true);
+            for (; rowCount.get() < totalRowCount; rowCount.incrementAndGet()) {
+                control.countWork(RowWork.KEYED);
+            }
+            control.recordCompletion();
+        } finally {
+            control.endPhase();
+        }
+    }
+
+    private void occupySlots() {
+        assertThat(slotHolder.acquireSlot(false)).isDone();
+        assertThat(slotWaiter.acquireSlot(false)).isNotDone();
+    }
+
+    private void releaseSlots() {
+        slotWaiter.releaseSlot();
+        slotHolder.releaseSlot();
+    }
+}
