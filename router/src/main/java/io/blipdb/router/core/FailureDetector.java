@@ -13,9 +13,20 @@ final class FailureDetector {
     /** The timeout grows by this multiple of the usual latency, which varies more under load. */
     private static final int LATENCY_MULTIPLE = 2;
 
-    private FailureDetector() {}
+    /** Bounds what an outage of all channels adds to the next failover. */
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    static void markLaggingChannels(List<NodeChannel> channels, long nowNanos) {
+    /** What remains of a burst after a tick, so that it halves in about a second. */
+    private static final double BURST_DECAY_FACTOR = 255.0 / 256;
+
+    /**
+     * The longest recent time for which all channels were waiting at once. Nodes finish such a burst at different times, and
+     * moving sessions to the first would make that one lag in turn.
+     */
+    private long burstNanos;
+
+    /** Called at each tick. */
+    void markLaggingChannels(List<NodeChannel> channels, long nowNanos) {
         List<ChannelHealth> candidates = channels.stream()
                 .filter(channel -> channel.isOpen() && channel.getHealth().isPrimary())
                 .map(NodeChannel::getHealth)
@@ -27,12 +38,14 @@ final class FailureDetector {
                 .mapToLong(ChannelHealth::getLatencyNanos)
                 .sorted()
                 .toArray();
-        long timeoutNanos = BASE_TIMEOUT_NANOS + LATENCY_MULTIPLE * latencies[(latencies.length - 1) / 2];
-        long pingLimitNanos = timeoutNanos
-                + candidates.stream()
-                        .mapToLong(health -> health.getPingWaitNanos(nowNanos))
-                        .min()
-                        .orElseThrow();
+        long minPingWaitNanos = candidates.stream()
+                .mapToLong(health -> health.getPingWaitNanos(nowNanos))
+                .min()
+                .orElseThrow();
+        burstNanos = Math.clamp(minPingWaitNanos, (long) (burstNanos * BURST_DECAY_FACTOR), MAX_BURST_NANOS);
+        long timeoutNanos =
+                BASE_TIMEOUT_NANOS + LATENCY_MULTIPLE * Math.max(latencies[(latencies.length - 1) / 2], burstNanos);
+        long pingLimitNanos = timeoutNanos + minPingWaitNanos;
         // A silent node's last report says nothing about its barrier now.
         long barrierLimitNanos = timeoutNanos
                 + candidates.stream()

@@ -110,6 +110,35 @@ class BalancingTest {
     }
 
     @Test
+    void burstThatAllNodesFinishAtDifferentTimesMovesNothing() {
+        nodes.forEach(node -> node.isPaused = true);
+        runFor(Duration.ofMillis(100));
+        for (FakeNode node : nodes) {
+            runFor(Duration.ofMillis(70));
+            node.isPaused = false;
+        }
+        runFor(Duration.ofSeconds(8));
+        assertThat(getCount(RouterCounter.FAILOVER_MOVES)).isZero();
+
+        nodes.get(1).isPaused = true;
+        runFor(Duration.ofMillis(80));
+        assertThat(countSessions(1)).as("the burst is forgotten").isZero();
+    }
+
+    @Test
+    void stallsOfOneNodeDoNotDelayTheFailoverOfAnother() {
+        nodes.get(2).isPaused = true;
+        runFor(Duration.ofMillis(300));
+        nodes.get(2).isPaused = false;
+        runFor(Duration.ofMillis(50));
+
+        nodes.get(1).isPaused = true;
+        runFor(Duration.ofMillis(80));
+
+        assertThat(countSessions(1)).isZero();
+    }
+
+    @Test
     void coldNodeGetsLittleLoad() {
         nodes.get(1).uptimeNanos = Duration.ofSeconds(3).toNanos();
         runFor(Duration.ofSeconds(10));

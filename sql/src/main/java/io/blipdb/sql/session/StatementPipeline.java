@@ -274,7 +274,8 @@ final class StatementPipeline {
 
     private @Nullable CompletableFuture<?> execute() {
         needsWorker = false;
-        control.admitExecution(request.getPlan().workHistory(), request.getPlan().usesTransaction());
+        control.admitExecution(
+                request.getPlan().workHistory(), request.getPlan().usesTransaction());
         attempt.execute();
         control.recordCompletion();
         return null;

@@ -88,8 +88,8 @@ class ExecutionControlTest {
 
     private CompletableFuture<?> startQueuedExecution(ExecutionControl control, AtomicInteger rowCount) {
         assertThat(slotHolder.acquireSlot(false)).isDone();
-        CompletableFuture<?> execution =
-                CompletableFuture.runAsync(() -> executeRows(control, true, LONG_ROW_COUNT, rowCount), workers::execute);
+        CompletableFuture<?> execution = CompletableFuture.runAsync(
+                () -> executeRows(control, true, LONG_ROW_COUNT, rowCount), workers::execute);
         while (!workers.isSaturated() && !execution.isDone()) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
