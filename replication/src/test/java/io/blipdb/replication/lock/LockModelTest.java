@@ -183,18 +183,20 @@ class LockModelTest {
         List<Lock> releasedLocks = holder == null
                 ? List.of()
                 : holder.getLocks().stream().filter(_ -> random.nextInt(8) == 0).toList();
-        return switch (random.nextInt(12)) {
+        // Transactions 6 and 7 are later attempts of 0 and 1.
+        var identity = new OwnerIdentity(id % 6 + 1, (int) id / 6);
+        return switch (random.nextInt(14)) {
+            case 12 -> new LockCommand.TakeOver(id, requestId, identity);
+            case 13 -> new LockCommand.Revoke(id, 1, LockCommand.Revoke.Scope.values()[random.nextInt(3)]);
             case 0, 1 -> new LockCommand.Release(id, requestId);
             case 2 -> new LockCommand.CancelWait(id);
             case 3, 4 -> {
                 List<Lock> rowLocks = locks.stream()
                         .filter(lock -> !lock.flag().endsAtGrant() && !lock.isTableLock())
                         .toList();
-                yield new LockCommand.TryAcquire(id, requestId, OwnerIdentity.NONE, 2, 0, rowLocks);
+                yield new LockCommand.TryAcquire(id, requestId, identity, 2, 0, rowLocks);
             }
-            default ->
-                new LockCommand.Acquire(
-                        id, requestId, OwnerIdentity.NONE, random.nextInt(8) == 0, locks, releasedLocks);
+            default -> new LockCommand.Acquire(id, requestId, identity, random.nextInt(8) == 0, locks, releasedLocks);
         };
     }
 

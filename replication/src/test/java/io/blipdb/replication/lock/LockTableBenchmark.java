@@ -18,6 +18,10 @@ import java.util.SplittableRandom;
  */
 final class LockTableBenchmark {
     private static final int TICKETS = 104;
+
+    /** The commit drops the weak locks of this keyspace and the next. */
+    private static final int LEDGER = 105;
+
     private static final int REQUEST_COUNT = 3;
     private static final int BATCH_SIZE = 32;
     private static final int GROUP_SIZE = 16;
@@ -28,7 +32,7 @@ final class LockTableBenchmark {
 
     /** The keyspaces of the three requests of a hold, and of a purchase or refund. */
     private static final int[][][] KEYSPACES = {
-        {{100, 100}, {101, 102, 103}, {105, 106}}, {{101}, {100, 100}, {TICKETS, TICKETS, 105, 106}}
+        {{100, 100}, {101, 102, 103}, {LEDGER, LEDGER + 1}}, {{101}, {100, 100}, {TICKETS, TICKETS, LEDGER, LEDGER + 1}}
     };
 
     private final SharedLockTable table =
@@ -84,13 +88,17 @@ final class LockTableBenchmark {
         for (long id = startId; id < startId + BATCH_SIZE; id++) {
             List<Lock> locks = new ArrayList<>();
             for (byte[] key : listKeys(id, statement)) {
-                locks.add(Lock.ofKey(key, RowLockMode.EXCLUSIVE));
+                if (Keys.getKeyspaceId(key) < LEDGER) {
+                    locks.add(Lock.ofKey(key, RowLockMode.EXCLUSIVE));
+                }
             }
-            if (locks.size() == 4 && Math.floorMod(id, 100) < 2 * refundPercent) {
+            if (statement == 2 && !locks.isEmpty() && Math.floorMod(id, 100) < 2 * refundPercent) {
                 byte[] booking = Arrays.copyOf(locks.removeFirst().key(), Integer.BYTES + Long.BYTES - 1);
                 locks.set(0, Lock.ofRange(booking, Keys.getPrefixEnd(booking), RowLockMode.EXCLUSIVE));
             }
-            requests.add(new LockCommand.Acquire(id, 1, new OwnerIdentity(id | 1L << 62, 0), false, locks));
+            if (!locks.isEmpty()) {
+                requests.add(new LockCommand.Acquire(id, 1, new OwnerIdentity(id | 1L << 62, 0), false, locks));
+            }
         }
         byte[] payload = LockEntryFormat.encodeEntry(requests);
         long startNanos = System.nanoTime();
