@@ -277,7 +277,9 @@ final class TransactionData {
         }
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
         CounterReservations.Claim reservation = getReservations().createClaim(delta, getWriteCount());
-        if (reservation != null && !getReservations().hasRoom(reservation)) {
+        // A statement reserves one delta. Only its stored programs can add more, which then lock their rows.
+        if (reservation != null
+                && (locks.getPending().reservation != null || !getReservations().hasRoom(reservation))) {
             return false;
         }
         if (reservation == null && snapshot.isUnverified()) {
@@ -285,7 +287,7 @@ final class TransactionData {
             throw new RestartStatementException(snapshot.requestBarrier());
         }
         lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
-        locks.getPending().reservation = reservation;
+        if (reservation != null) { locks.getPending().reservation = reservation; }
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }
