@@ -79,6 +79,22 @@ class StatementRoundsTest {
     }
 
     @Test
+    void insertAwaitsTheLocksOfItsTrigger() {
+        cluster.executeScript(connection, """
+                CREATE TABLE notes (id BIGINT AUTO_INCREMENT PRIMARY KEY, line TEXT) AUTO_INCREMENT 1000;
+                CREATE TRIGGER mark_event AFTER INSERT ON notes FOR EACH ROW UPDATE events SET name = NEW.line WHERE id = 4""");
+        for (int index = 0; index < 40; index++) {
+            cluster.executeScript(connection, "INSERT INTO notes (line) VALUES ('')");
+        }
+        assertRounds("""
+                0 0 0 BEGIN
+                0 1 0 INSERT INTO bookings VALUES (60, 60, 60, 0)
+                0 1 0 INSERT INTO notes (line) VALUES ('a')
+                0 1 0 COMMIT
+                """);
+    }
+
+    @Test
     void hold() {
         assertRounds("""
                 0 0 0 BEGIN

@@ -172,7 +172,8 @@ final class InsertPlanner {
                 new RowDefaults(writer.getRules().getColumns(), listedColumns),
                 AutoIncrementColumn.find(table),
                 view == null || view.columnPositions().contains(table.findAutoIncrementPosition()),
-                generatesAllKeys(listedColumns),
+                // A trigger can assign any key, and a stored program can write other rows.
+                generatesAllKeys(listedColumns) && !context.usesPrograms(),
                 duplicateHandling,
                 duplicateUpdate,
                 returning,
