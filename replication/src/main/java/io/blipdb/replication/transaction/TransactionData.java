@@ -287,7 +287,9 @@ final class TransactionData {
             throw new RestartStatementException(snapshot.requestBarrier());
         }
         lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
-        if (reservation != null) { locks.getPending().reservation = reservation; }
+        if (reservation != null) {
+            locks.getPending().reservation = reservation;
+        }
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }

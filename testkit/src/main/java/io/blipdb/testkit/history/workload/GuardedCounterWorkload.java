@@ -34,7 +34,26 @@ final class GuardedCounterWorkload implements Workload {
                 "CREATE TABLE events (id INT PRIMARY KEY, stock INT NOT NULL, remaining BIGINT NOT NULL DEFAULT 0)",
                 "CREATE TABLE tickets (id BIGINT PRIMARY KEY, event_id INT NOT NULL, quantity INT NOT NULL, observed INT NOT NULL,"
                         + " FOREIGN KEY (event_id) REFERENCES events (id))",
-                Workload.formatInsert("events", EVENT_COUNT, id -> id + ", " + STOCK + ", " + STOCK));
+                Workload.formatInsert("events", EVENT_COUNT, id -> id + ", " + STOCK + ", " + STOCK),
+                """
+                CREATE PROCEDURE sell_tickets(ticket BIGINT, event INT, quantity INT, variant INT) BEGIN
+                  DECLARE sold_count, observed INT DEFAULT -1;
+                  DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; RESIGNAL; END;
+                  IF variant = 0 THEN
+                    START TRANSACTION;
+                    UPDATE events SET remaining = remaining - 1 WHERE id = event AND remaining >= 1;
+                    ROLLBACK;
+                  END IF;
+                  START TRANSACTION;
+                  UPDATE events SET remaining = remaining - quantity WHERE id = event AND remaining >= quantity;
+                  SET sold_count = ROW_COUNT();
+                  IF sold_count = 1 THEN
+                    IF variant = 1 THEN SELECT remaining INTO observed FROM events WHERE id = event; END IF;
+                    INSERT INTO tickets VALUES (ticket, event, quantity, observed);
+                  END IF;
+                  COMMIT;
+                  SELECT sold_count;
+                END""");
     }
 
     @Override
@@ -54,6 +73,10 @@ final class GuardedCounterWorkload implements Workload {
     public void runOperation(Session session, RandomGenerator random) throws SQLException {
         int event = currentEvent.get();
         int quantity = random.nextInt(1, 4);
+        if (random.nextInt(4) == 0) {
+            callProcedure(session, event, quantity, random.nextInt(4));
+            return;
+        }
         Isolation isolation = Isolation.chooseLevel(random);
         session.beginTransaction(isolation);
         if (random.nextInt(4) == 0) {
@@ -90,6 +113,21 @@ final class GuardedCounterWorkload implements Workload {
             throws SQLException {
         OutcomeChecker.checkRows(
                 history, connection.executeSql("SELECT id FROM tickets").rows(), violations);
+    }
+
+    /** Of the values of {@code variant}, 0 first undoes a decrement, and 1 reads the counter. */
+    private static void callProcedure(Session session, int event, int quantity, int variant) throws SQLException {
+        long ticket = session.getOperationId();
+        // If the outcome stays unknown, the row may exist.
+        session.expectRow(ticket);
+        if (session.executeSql("CALL sell_tickets(?, ?, ?, ?)", ticket, event, quantity, variant)
+                        .getNumber()
+                == 0) {
+            session.clearExpectedRows();
+            session.checkAnswer(
+                    session.executeSql(READ_REMAINING, event).getNumber() < quantity,
+                    "the guard of a call failed although stock remains");
+        }
     }
 
     /** Returns whether the guard held. Some drivers send every parameter as a string. */
