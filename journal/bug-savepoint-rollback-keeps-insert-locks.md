@@ -16,3 +16,10 @@ Dropping them at every level was rejected: the client has seen that the key was 
 got 1213 if another transaction inserted the key or deleted the parent. Release 0.3.0 makes both wait, and so does MySQL 8.4 unless the savepoint precedes all other statements. `UndoneInsertTest`.
 
 **Remains.** Where reads are certified, locking reads wait too. That needs a lock mode which excludes only inserts, also those of autocommit statements.
+
+## Closed
+
+Where reads are certified, the rollback replaces each insert lock by an `ABSENT` lock, which conflicts only with insert locks, table locks and writesets that write its key. For that, every insert now presents an insert lock, also in autocommit.
+The references to parents stay, as they do in MySQL. A replay repeats the undone insert, and would wait for a reader who has locked the range since; it omits the insert lock where it holds the `ABSENT` one.
+
+**Test.** `UndoneInsertTest`, and `HotCounterTest.insertThatWasUndoneAfterASaleExcludesOnlyInserts`.

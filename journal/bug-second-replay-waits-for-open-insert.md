@@ -1,4 +1,4 @@
-# A second replay waits for an uncommitted insert (open)
+# A second replay waits for an uncommitted insert
 
 **Found by** an independent test of the [insert locks](bug-read-committed-lock-misses-open-insert.md), before their release.
 
@@ -10,3 +10,10 @@ Inserts of generated keys now [lock their index entries](bug-write-omits-parent-
 **Open.** No fix was tried. Without the range locks such a transaction can starve.
 
 **Test.** `LockConflictKnownIssuesTest.secondReplayCommitsBesideAnUnrelatedInsert`.
+
+## Closed
+
+Those locks only prevent starvation, so their failure need not fail the transaction. After a deadlock, or a wait of one second for each locking replay so far, the replay runs without the rest of them.
+The growing wait keeps a transaction from starving behind holders that each stay for longer than a second. Taking only the free locks was rejected: a range with a steady flow of inserts is never free.
+
+The replay's request can still be part of a cycle that another transaction closes, as its shared locks would be in InnoDB at `SERIALIZABLE`.

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import io.blipdb.replication.TransactionException.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence of one transaction's statements: which snapshot each reads, and what it records of its reads. */
@@ -143,16 +145,25 @@ final class TransactionStatements implements StatementControl {
         getData().endStatement();
     }
 
+    /**
+     * The locks of a replay only prevent its starvation, and cover ranges that its statements do not lock. It therefore goes on
+     * without them after a deadlock, or after a wait that grows with each retry.
+     */
     private CompletableFuture<@Nullable Void> acquirePlannedLocks() {
         List<Lock> locks = plannedLocks;
         plannedLocks = List.of();
-        CompletableFuture<@Nullable Void> wait = services.locks()
-                .acquireLocks(
-                        settings.getLockOwner(),
-                        locks,
-                        locks,
-                        LockPurpose.PROGRESS,
-                        settings.getLockWaitTimeoutNanos());
+        boolean areOptional = !settings.getPolicy().kind().isSingleStatement();
+        long timeoutNanos = Math.min(
+                settings.getLockWaitTimeoutNanos(),
+                areOptional ? TimeUnit.SECONDS.toNanos(retryCount - FIRST_LOCKING_RETRY + 1L) : Long.MAX_VALUE);
+        CompletableFuture<@Nullable Void> wait =
+                services.locks().acquireLocks(settings.getLockOwner(), locks, locks, LockPurpose.PROGRESS, timeoutNanos);
+        if (wait != null && areOptional) {
+            wait = wait.<@Nullable Void>exceptionallyCompose(failure -> failure instanceof TransactionException refusal
+                            && (refusal.getReason() == Reason.LOCK_WAIT_TIMEOUT || refusal.getReason() == Reason.DEADLOCK)
+                    ? COMPLETED
+                    : CompletableFuture.<@Nullable Void>failedFuture(failure));
+        }
         return snapshot.continueAfter(wait == null ? COMPLETED : wait, snapshot::requestBarrier);
     }
 

@@ -83,7 +83,6 @@ class LockConflictKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "second_replay_waits_for_open_insert", message = "the errors.*1213")
     void secondReplayCommitsBesideAnUnrelatedInsert() {
         cluster.executeScript(first, """
                 SET innodb_lock_wait_timeout = 1;
