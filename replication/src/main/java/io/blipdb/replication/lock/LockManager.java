@@ -1,18 +1,12 @@
 package io.blipdb.replication.lock;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.SetMultimap;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
-import io.blipdb.replication.LockWait;
 import io.blipdb.replication.RestartStatementException;
-import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
@@ -25,14 +19,12 @@ import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.upgrade.ConvertedHolder;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -58,9 +50,8 @@ public final class LockManager {
     private final ContentionTracker contention;
     private final Ticker ticker;
     private final LockOutbox outbox;
-    private final TakeoverTimer takeoverTimer;
-    private final HolderMonitor monitor;
     private final LockRequests requests;
+    private final LockMaintenance maintenance;
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
     private final SharedLockTable sharedTable = new SharedLockTable(createTable());
     private final LockTableReader table = new LockTableReader(sharedTable);
@@ -70,20 +61,17 @@ public final class LockManager {
     private final List<LockCommand> appliedCommands = new ArrayList<>();
     private final List<LockEvent> events = new ArrayList<>();
 
-    /** The transactions that have ended here and keep their locks for a takeover, with the time of their end. */
-    private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
-
-    private long nextOrphanSearchNanos;
-
     public LockManager(Group group, ContentionTracker contention, Counters counters, Ticker ticker) {
         this.memberId = group.getLocalMemberId();
         this.contention = contention;
         this.ticker = ticker;
         this.outbox = new LockOutbox(group, ticker);
         this.requests = new LockRequests(outbox, counters, group.getEvictionTimeout(), ticker);
-        this.nextOrphanSearchNanos = ticker.read();
-        this.takeoverTimer = new TakeoverTimer(group.getEvictionTimeout(), ticker.read());
-        this.monitor = new HolderMonitor(group, takeoverTimer, ticker.read());
+        this.maintenance = new LockMaintenance(group, table, requests, ticker.read());
+    }
+
+    public LockTableReader getTable() {
+        return table;
     }
 
     /**
@@ -96,13 +84,13 @@ public final class LockManager {
             return true;
         }
         for (Lock lock : otherLocks) {
-            if (isBlocked(owner, lock)) {
+            if (table.isBlocked(owner, lock)) {
                 return false;
             }
         }
         List<Lock> missingKeys = new ArrayList<>(keys.size());
         for (Lock key : keys) {
-            if (!isHeld(owner, key)) {
+            if (!table.isHeld(owner, key)) {
                 if (table.hasConflict(owner.id, key)) {
                     return false;
                 }
@@ -110,16 +98,6 @@ public final class LockManager {
             }
         }
         return missingKeys.isEmpty() || implicitLocks.tryLockKeys(owner, missingKeys, locksKeys);
-    }
-
-    /** Returns those of {@code locks} on which another transaction holds or awaits an explicit lock. */
-    public List<Lock> listBlocked(LockOwner owner, List<Lock> locks) {
-        return locks.stream().filter(lock -> isBlocked(owner, lock)).toList();
-    }
-
-    /** Returns whether {@code locks} would leave half of the table to other transactions. */
-    public boolean hasRoomForOptionalLocks(LockOwner owner, List<Lock> locks) {
-        return table.hasRoomForOptionalLocks(owner.id, locks);
     }
 
     /**
@@ -139,12 +117,12 @@ public final class LockManager {
             List<Lock> releasedLocks,
             LockPurpose purpose,
             long timeoutNanos) {
-        if (owner.isCopy && (purpose != LockPurpose.EXCLUSION || areHeld(owner, locks))) {
+        if (owner.isCopy && (purpose != LockPurpose.EXCLUSION || table.areHeld(owner, locks))) {
             return null;
         }
-        if (owner.hasSentCommand && (locks.isEmpty() || isHeld(owner, locks.getFirst()))) {
+        if (owner.hasSentCommand && (locks.isEmpty() || table.isHeld(owner, locks.getFirst()))) {
             synchronized (this) {
-                if (areHeld(owner, locks)) {
+                if (table.areHeld(owner, locks)) {
                     requests.recordGrant(owner, purpose);
                     return null;
                 }
@@ -185,7 +163,7 @@ public final class LockManager {
         List<Lock> missingLocks = new ArrayList<>(locks.size());
         for (int index = 0; index < locks.size(); index++) {
             Lock lock = locks.get(index);
-            if (!isHeld(owner, lock)) {
+            if (!table.isHeld(owner, lock)) {
                 if (!isReplay && table.hasConflict(owner.id, lock)) {
                     return null;
                 }
@@ -201,14 +179,14 @@ public final class LockManager {
         if (claims.isEmpty()) {
             return true;
         }
-        if (!owner.hasUngrantedWeakLocks() && !isHeld(owner, claims.getFirst())) {
+        if (!owner.hasUngrantedWeakLocks() && !table.isHeld(owner, claims.getFirst())) {
             return false;
         }
         // The monitor keeps an update lock from expiring meanwhile.
         synchronized (this) {
             boolean holdsClaim = false;
             for (Lock claim : claims) {
-                if (isHeld(owner, claim)) {
+                if (table.isHeld(owner, claim)) {
                     holdsClaim = true;
                 } else if (!owner.weakLocks.hasLock(
                         weakLock -> weakLock.flag() == LockFlag.INSERTED && weakLock.covers(claim))) {
@@ -266,7 +244,7 @@ public final class LockManager {
      */
     public synchronized boolean dropWeakRequest(LockOwner owner) {
         requests.withdrawWeakRequest(owner);
-        return owner.weakLocks.isBlocked() || owner.weakLocks.hasLock(lock -> isBlocked(owner, lock));
+        return owner.weakLocks.isBlocked() || owner.weakLocks.hasLock(lock -> table.isBlocked(owner, lock));
     }
 
     /** Queues for the ungranted weak locks of {@code owner}. */
@@ -277,25 +255,6 @@ public final class LockManager {
                 id -> new LockCommand.Acquire(owner.id, id, owner.identity, false, List.of()),
                 LockPurpose.PROGRESS,
                 timeoutNanos);
-    }
-
-    /** Returns those of {@code locks} that {@code owner} lacks, whether or not a pending release takes effect. */
-    public List<Lock> listNewLocks(LockOwner owner, List<Lock> locks) {
-        if (!owner.hasSentCommand) {
-            return locks;
-        }
-        List<Lock> newLocks = new ArrayList<>(locks.size());
-        for (int index = 0; index < locks.size(); index++) {
-            if (!table.isHeld(owner.id, locks.get(index))) {
-                newLocks.add(locks.get(index));
-            }
-        }
-        return newLocks;
-    }
-
-    /** The opposite of {@link #listNewLocks}, for one lock. */
-    public boolean holdsLock(LockOwner owner, Lock lock) {
-        return owner.hasSentCommand && table.isHeld(owner.id, lock);
     }
 
     /** Makes requests for new locks fail with {@code message}, as on a full disk, until it is null again. */
@@ -347,7 +306,7 @@ public final class LockManager {
             owner.holdsAcknowledgedLocks = false;
         }
         List<Lock> heldLocks = locks.stream()
-                .filter(lock -> mayGetGrant || table.isHeld(owner.id, lock))
+                .filter(lock -> mayGetGrant || table.isGranted(owner.id, lock))
                 .toList();
         while (!heldLocks.isEmpty()) {
             var _ = releaseLocks(owner, heldLocks);
@@ -376,7 +335,7 @@ public final class LockManager {
         synchronized (this) {
             locks = new ArrayList<>(owner.weakLocks.listLocks());
         }
-        locks.addAll(table.listLocks(owner.id));
+        locks.addAll(table.listHeldLocks(owner));
         locks.removeIf(lock -> !keyspaceIds.contains(lock.keyspaceId()));
         releaseUnusedLocks(owner, locks);
     }
@@ -398,64 +357,19 @@ public final class LockManager {
                 && keyspaceIds.stream().noneMatch(id -> holdsLockInKeyspace(owner, id));
     }
 
-    /** See {@link LockCommand.TryAcquire}. {@link #listDenied} tells the result afterwards. */
+    /** See {@link LockCommand.TryAcquire}. It converts the implicit locks on {@code keys}. {@link LockTableReader#listDenied} tells the result. */
     public CompletableFuture<@Nullable Void> requestAvailableLocks(
-            LockOwner owner, List<Lock> locks, int maxCount, long sinceSeqno) {
+            LockOwner owner, List<Lock> locks, List<Lock> keys, int maxCount, long sinceSeqno) {
         CompletableFuture<@Nullable Void> failure = findRefusal();
         if (failure != null) {
             return failure;
         }
         return sendRequest(
                 owner,
-                locks,
+                keys,
                 id -> new LockCommand.TryAcquire(owner.id, id, owner.identity, maxCount, sinceSeqno, locks),
                 LockPurpose.PROGRESS,
                 Long.MAX_VALUE);
-    }
-
-    /** Like {@link #requestAvailableLocks}. The scan has just skipped the rows with implicit locks, so none is converted. */
-    public CompletableFuture<@Nullable Void> requestSharedCandidates(LockOwner owner, SharedScan scan, int maxCount) {
-        CompletableFuture<@Nullable Void> failure = findRefusal();
-        if (failure != null) {
-            return failure;
-        }
-        return sendRequest(
-                owner,
-                List.of(),
-                id -> new LockCommand.TryAcquire(
-                        owner.id, id, owner.identity, maxCount, scan.getSeqno(), scan.getLocks()),
-                LockPurpose.PROGRESS,
-                Long.MAX_VALUE);
-    }
-
-    /** Returns whether {@code owner}, or the earlier attempt that it is to take over, holds a lock that matches. */
-    public boolean hasAttemptWithLock(LockOwner owner, Predicate<Lock> predicate) {
-        return table.hasAttempt(owner.id, owner.identity, holder -> holder.findLock(predicate) != null);
-    }
-
-    public List<Lock> listHeldLocks(LockOwner owner) {
-        return table.listLocks(owner.id);
-    }
-
-    /** Returns the locks that were refused. The table stops at the last one that it grants, so later ones were not. */
-    public List<Lock> listDenied(LockOwner owner, List<Lock> locks, int maxCount) {
-        List<Lock> denied = new ArrayList<>();
-        for (int index = 0; index < locks.size() && index - denied.size() < maxCount; index++) {
-            if (!isHeld(owner, locks.get(index))) {
-                denied.add(locks.get(index));
-            }
-        }
-        return denied;
-    }
-
-    /** Returns the conflicting locks that other transactions hold on single keys of {@code range}. */
-    public List<Lock> listKeyLocks(LockOwner owner, Lock range) {
-        return table.listKeyLocks(owner.id, range);
-    }
-
-    /** Returns whether another transaction holds an explicit lock that conflicts with {@code lock}. */
-    public boolean hasConflictingHolder(LockOwner owner, Lock lock) {
-        return table.hasConflictingHolder(owner.id, lock);
     }
 
     /** Returns whether {@code owner} has a weak lock in {@code keyspaceId}, or an explicit one with no release pending. */
@@ -473,17 +387,6 @@ public final class LockManager {
                         owner.id, holder -> holder.findLock(lock -> lock.keyspaceId() == keyspaceId) != null);
     }
 
-    /** See {@link io.blipdb.replication.TransactionManager#getLockHolderIdsByKeyspace}. */
-    public SetMultimap<Integer, Long> getHolderIdsByKeyspace() {
-        return table.readTable(current -> {
-            SetMultimap<Integer, Long> holderIds = HashMultimap.create();
-            for (LockHolder holder : current.getHolders()) {
-                holder.getLocks().forEach(lock -> holderIds.put(lock.keyspaceId(), holder.transactionId));
-            }
-            return holderIds;
-        });
-    }
-
     /** See {@link LockCommand.ReplaceKeyspaces}. */
     public CompletableFuture<@Nullable Void> replaceKeyspaces(LockOwner owner, Map<Integer, Integer> newIdsByOldId) {
         return sendRequest(
@@ -494,49 +397,8 @@ public final class LockManager {
                 Long.MAX_VALUE);
     }
 
-    public boolean mayHaveReservations() {
-        return sharedTable.mayHaveEscrow();
-    }
-
-    /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
-    public List<Lock> listInsertLocks(LockOwner owner, List<Lock> reads) {
-        return table.listInsertLocks(owner.id, reads);
-    }
-
-    /** Returns the locks with which other transactions may have changed an existing row of {@code reads}. */
-    public List<Lock> listWriteLocks(LockOwner owner, List<Lock> reads) {
-        return table.listWriteLocks(owner.id, reads);
-    }
-
-    /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link Escrow}. */
-    public boolean hasReservations(byte[] counterKey) {
-        return table.hasReservations(counterKey);
-    }
-
-    /** Returns the reservations of {@code counterKey} by all transactions. */
-    public Multiset<RowKey> copyReservations(byte[] counterKey) {
-        return table.copyReservations(counterKey);
-    }
-
-    /** Returns the reservation locks of other transactions, oldest first, up to {@code endLock} if that is granted. */
-    public List<Lock> listOtherReservations(LockOwner owner, byte[] counterKey, @Nullable Lock endLock) {
-        return table.listOtherReservations(owner.id, counterKey, endLock);
-    }
-
-    /** Returns the lock with which {@code owner} holds {@code reservation}, perhaps since before a move, or null. */
-    public @Nullable Lock findHeldReservation(LockOwner owner, Lock reservation) {
-        if (!owner.hasSentCommand || owner.pendingReleaseCount.get() > 0) {
-            return null;
-        }
-        Escrow escrow = requireNonNull(reservation.escrow());
-        return table.listLocks(owner.id).stream()
-                .filter(lock -> escrow.isSameDelta(lock.escrow()) && lock.containsKey(reservation.key()))
-                .findFirst()
-                .orElse(null);
-    }
-
     public Availability getAvailability(LockOwner owner, Lock lock) {
-        if (isHeld(owner, lock)) {
+        if (table.isHeld(owner, lock)) {
             return Availability.HELD;
         }
         boolean isLocked = table.isUnavailable(owner.id, lock)
@@ -566,22 +428,6 @@ public final class LockManager {
     /** See {@link io.blipdb.replication.LockOwnership#awaitSingleStatements}. */
     public synchronized @Nullable CompletableFuture<@Nullable Void> awaitSingleStatements(LockOwner owner) {
         return statementWaits.addWait(owner, ticker.read());
-    }
-
-    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as far as this node knows. */
-    public boolean hasEarlierAttempt(long ownerId, int attempt) {
-        return table.hasEarlierAttempt(new OwnerIdentity(ownerId, attempt));
-    }
-
-    public List<Long> listOwnerIds() {
-        return table.readTable(current -> current.getHolders().stream()
-                .filter(LockHolder::hasMovableLocks)
-                .map(holder -> holder.identity.ownerId())
-                .toList());
-    }
-
-    public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
-        return table.readTable(current -> current.getRules().listWaits(maxCount, memberNames));
     }
 
     /** Precedes the end of a transaction without a writeset. Returns whether it has to {@link #releaseAllLocks}. */
@@ -625,7 +471,7 @@ public final class LockManager {
             synchronized (this) {
                 boolean isInTable = table.hasHolder(owner.id, _ -> true);
                 if (owner.isMoving && (isInTable || owner.pendingCommandCount > 0) && !owner.isEnded) {
-                    movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
+                    maintenance.keepLocksForTakeover(owner);
                 } else if (!owner.isEnded) {
                     requests.endTransaction(owner, isInTable, completions);
                 }
@@ -739,7 +585,7 @@ public final class LockManager {
     }
 
     public synchronized void handleHeartbeat(int senderId, byte[] payload) {
-        monitor.handleHeartbeat(senderId, payload, ticker.read());
+        maintenance.getMonitor().handleHeartbeat(senderId, payload, ticker.read());
     }
 
     public void onTick(AppliedState appliedState) {
@@ -753,89 +599,17 @@ public final class LockManager {
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
             statementWaits.completeEndedWaits(nowNanos, completions);
             if (isPrimary) {
-                takeoverTimer.advanceClock(nowNanos);
-                monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
-                releaseUnmovedLocks(completions);
-                sendMaintenanceCommands(hasQueuedOwner, nowNanos);
+                maintenance.onTick(
+                        nowNanos,
+                        appliedState.getAppliedSeqno(),
+                        hasQueuedOwner,
+                        statementWaits.hasWaits(),
+                        completions);
             }
         });
         if (isPrimary) {
-            monitor.sendHeartbeats(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
+            maintenance.getMonitor().sendHeartbeats(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
         }
-    }
-
-    /** A request that follows the takeover in the log gets locks for the earlier attempt, which nobody takes over. */
-    private void releaseUnmovedLocks(CompletionBatch completions) {
-        for (var entries = movingOwners.entrySet().iterator(); entries.hasNext(); ) {
-            Map.Entry<LockOwner, Long> entry = entries.next();
-            if (!takeoverTimer.hasExpired(entry.getValue()) && !table.isSuperseded(entry.getKey().id)) {
-                continue;
-            }
-            if (!entry.getKey().isEnded) {
-                requests.endTransaction(entry.getKey(), true, completions);
-            }
-            entries.remove();
-        }
-    }
-
-    /** Revokes the locks of failed holders, and releases those that an earlier process or a lost command has left. */
-    private void sendMaintenanceCommands(boolean hasQueuedOwner, long nowNanos) {
-        if (requests.hasPendingMaintenance()) {
-            return;
-        }
-        if ((hasQueuedOwner || statementWaits.hasWaits()) && monitor.suspectsMember(nowNanos)) {
-            table.readTable(current -> monitor.listRevocations(current, statementWaits.hasWaits(), nowNanos))
-                    .forEach(requests::sendMaintenanceCommand);
-        }
-        if (nowNanos - nextOrphanSearchNanos >= 0) {
-            nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
-            table.readTable(this::listOrphanCommands).forEach(requests::sendMaintenanceCommand);
-        }
-    }
-
-    private List<LockCommand> listOrphanCommands(LockTable current) {
-        List<LockCommand> commands = new ArrayList<>();
-        for (LockHolder holder : current.getHolders()) {
-            if (holder.memberId != memberId) {
-                if (monitor.hasExpired(holder.memberId)) {
-                    commands.add(new LockCommand.Revoke(
-                            holder.transactionId, holder.grantSeqno, LockCommand.Revoke.Scope.HOLDER));
-                }
-            } else if (!requests.hasOwner(holder.transactionId)) {
-                // A routed session of the earlier process may still be moving.
-                if (!holder.hasMovableLocks() || takeoverTimer.hasExpired(0)) {
-                    commands.add(new LockCommand.Release(holder.transactionId, 0));
-                } else if (holder.queuedRequest != null) {
-                    commands.add(new LockCommand.CancelWait(holder.transactionId));
-                }
-            }
-        }
-        return commands;
-    }
-
-    private boolean areHeld(LockOwner owner, List<Lock> locks) {
-        for (int index = 0; index < locks.size(); index++) {
-            if (!isHeld(owner, locks.get(index))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Returns whether {@code owner} can rely on {@code lock}. A copy relies on the locks of its original. */
-    public boolean isHeld(LockOwner owner, Lock lock) {
-        Lock promotedLock = owner.promotedLock;
-        if (promotedLock != null && promotedLock.covers(lock) && owner.pendingReleaseCount.get() == 0) {
-            return true;
-        }
-        if (owner.isCopy) {
-            return table.isHeldByEarlierAttempt(owner.identity, lock);
-        }
-        return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && table.isHeld(owner.id, lock);
-    }
-
-    private boolean isBlocked(LockOwner owner, Lock lock) {
-        return table.hasConflict(owner.id, lock) && !isHeld(owner, lock);
     }
 
     private @Nullable CompletableFuture<@Nullable Void> findRefusal() {

@@ -1,10 +1,16 @@
 package io.blipdb.replication.lock;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeRangeSet;
+import io.blipdb.replication.LockWait;
 import io.blipdb.replication.RowKey;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,16 +18,131 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the questions that this node's transactions have for its copy of the lock table. Thread-safe. */
-record LockTableReader(SharedLockTable table) {
+public final class LockTableReader {
+    private final SharedLockTable table;
+
+    LockTableReader(SharedLockTable table) {
+        this.table = table;
+    }
+
+    /** Returns whether {@code owner} can rely on {@code lock}. A copy relies on the locks of its original. */
+    public boolean isHeld(LockOwner owner, Lock lock) {
+        Lock promotedLock = owner.promotedLock;
+        if (promotedLock != null && promotedLock.covers(lock) && owner.pendingReleaseCount.get() == 0) {
+            return true;
+        }
+        if (owner.isCopy) {
+            return isHeldByEarlierAttempt(owner.identity, lock);
+        }
+        return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && isGranted(owner.id, lock);
+    }
+
+    boolean areHeld(LockOwner owner, List<Lock> locks) {
+        for (int index = 0; index < locks.size(); index++) {
+            if (!isHeld(owner, locks.get(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isBlocked(LockOwner owner, Lock lock) {
+        return hasConflict(owner.id, lock) && !isHeld(owner, lock);
+    }
+
+    /** Returns those of {@code locks} on which another transaction holds or awaits an explicit lock. */
+    public List<Lock> listBlocked(LockOwner owner, List<Lock> locks) {
+        return locks.stream().filter(lock -> isBlocked(owner, lock)).toList();
+    }
+
+    /** Returns the locks that were refused. The table stops at the last one that it grants, so later ones were not. */
+    public List<Lock> listDenied(LockOwner owner, List<Lock> locks, int maxCount) {
+        List<Lock> denied = new ArrayList<>();
+        for (int index = 0; index < locks.size() && index - denied.size() < maxCount; index++) {
+            if (!isHeld(owner, locks.get(index))) {
+                denied.add(locks.get(index));
+            }
+        }
+        return denied;
+    }
+
+    /** Returns those of {@code locks} that {@code owner} lacks, whether or not a pending release takes effect. */
+    public List<Lock> listNewLocks(LockOwner owner, List<Lock> locks) {
+        if (!owner.hasSentCommand) {
+            return locks;
+        }
+        List<Lock> newLocks = new ArrayList<>(locks.size());
+        for (int index = 0; index < locks.size(); index++) {
+            if (!isGranted(owner.id, locks.get(index))) {
+                newLocks.add(locks.get(index));
+            }
+        }
+        return newLocks;
+    }
+
+    /** The opposite of {@link #listNewLocks}, for one lock. */
+    public boolean holdsLock(LockOwner owner, Lock lock) {
+        return owner.hasSentCommand && isGranted(owner.id, lock);
+    }
+
+    /** Returns the lock with which {@code owner} holds {@code reservation}, perhaps since before a move, or null. */
+    public @Nullable Lock findHeldReservation(LockOwner owner, Lock reservation) {
+        if (!owner.hasSentCommand || owner.pendingReleaseCount.get() > 0) {
+            return null;
+        }
+        Escrow escrow = requireNonNull(reservation.escrow());
+        return listHeldLocks(owner).stream()
+                .filter(lock -> escrow.isSameDelta(lock.escrow()) && lock.containsKey(reservation.key()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public boolean mayHaveReservations() {
+        return table.mayHaveEscrow();
+    }
+
+    /** Returns whether {@code owner}, or the earlier attempt that it is to take over, holds a lock that matches. */
+    public boolean hasAttemptWithLock(LockOwner owner, Predicate<Lock> predicate) {
+        return hasAttempt(owner.id, owner.identity, holder -> holder.findLock(predicate) != null);
+    }
+
+    /** See {@link io.blipdb.replication.TransactionManager#getLockHolderIdsByKeyspace}. */
+    public SetMultimap<Integer, Long> getHolderIdsByKeyspace() {
+        return readTable(current -> {
+            SetMultimap<Integer, Long> holderIds = HashMultimap.create();
+            for (LockHolder holder : current.getHolders()) {
+                holder.getLocks().forEach(lock -> holderIds.put(lock.keyspaceId(), holder.transactionId));
+            }
+            return holderIds;
+        });
+    }
+
+    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as far as this node knows. */
+    public boolean hasEarlierAttempt(long ownerId, int attempt) {
+        return hasEarlierAttempt(new OwnerIdentity(ownerId, attempt));
+    }
+
+    public List<Long> listOwnerIds() {
+        return readTable(current -> current.getHolders().stream()
+                .filter(LockHolder::hasMovableLocks)
+                .map(holder -> holder.identity.ownerId())
+                .toList());
+    }
+
+    public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
+        return readTable(current -> current.getRules().listWaits(maxCount, memberNames));
+    }
+
     boolean isEmpty() {
         return table.readOptimistically(LockTable::isEmpty);
     }
 
-    boolean isHeld(long transactionId, Lock lock) {
+    boolean isGranted(long transactionId, Lock lock) {
         return table.readOptimistically(current -> current.getRules().isHeld(transactionId, lock));
     }
 
@@ -38,54 +159,57 @@ record LockTableReader(SharedLockTable table) {
         return mayMatch(lock, rules -> rules.isUnavailable(transactionId, lock));
     }
 
-    boolean hasConflictingHolder(long transactionId, Lock lock) {
-        return mayMatch(lock, rules -> rules.hasConflictingHolder(transactionId, lock))
+    /** Returns whether another transaction holds an explicit lock that conflicts with {@code lock}. */
+    public boolean hasConflictingHolder(LockOwner owner, Lock lock) {
+        return mayMatch(lock, rules -> rules.hasConflictingHolder(owner.id, lock))
                 && (lock.end() == null
-                        || readTable(current -> current.getRules().hasConflictingHolder(transactionId, lock)));
+                        || readTable(current -> current.getRules().hasConflictingHolder(owner.id, lock)));
     }
 
-    /** See {@link LockManager#listKeyLocks}. */
-    List<Lock> listKeyLocks(long transactionId, Lock range) {
+    /** Returns the conflicting locks that other transactions hold on single keys of {@code range}. */
+    public List<Lock> listKeyLocks(LockOwner owner, Lock range) {
         Set<Lock> locks = new LinkedHashSet<>();
-        visitConflicts(transactionId, List.of(range), (_, lock) -> lock.end() == null && locks.add(lock));
+        visitConflicts(owner.id, List.of(range), (_, lock) -> lock.end() == null && locks.add(lock));
         return List.copyOf(locks);
     }
 
-    /** See {@link LockManager#listInsertLocks}. */
-    List<Lock> listInsertLocks(long transactionId, List<Lock> reads) {
+    /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
+    public List<Lock> listInsertLocks(LockOwner owner, List<Lock> reads) {
         Map<LockHolder, Lock> locksByHolder = new LinkedHashMap<>();
         visitConflicts(
-                transactionId,
+                owner.id,
                 reads,
                 (holder, lock) -> lock.flag() == LockFlag.INSERTED && locksByHolder.putIfAbsent(holder, lock) == null);
         return List.copyOf(locksByHolder.values());
     }
 
-    /** See {@link LockManager#listWriteLocks}. */
-    List<Lock> listWriteLocks(long transactionId, List<Lock> reads) {
+    /** Returns the locks with which other transactions may have changed an existing row of {@code reads}. */
+    public List<Lock> listWriteLocks(LockOwner owner, List<Lock> reads) {
         Set<Lock> locks = new LinkedHashSet<>();
         visitConflicts(
-                transactionId,
+                owner.id,
                 reads,
                 (_, lock) -> (lock.flag() == LockFlag.NONE || lock.flag() == LockFlag.TENTATIVE) && locks.add(lock));
         return List.copyOf(locks);
     }
 
-    boolean hasReservations(byte[] counterKey) {
+    /** Returns whether an open transaction has a reservation of {@code counterKey}; see {@link Escrow}. */
+    public boolean hasReservations(byte[] counterKey) {
         return table.mayHaveEscrow()
                 && table.readOptimistically(current -> getEscrows(current).hasReservations(counterKey));
     }
 
-    Multiset<RowKey> copyReservations(byte[] counterKey) {
+    /** Returns the reservations of {@code counterKey} by all transactions. */
+    public Multiset<RowKey> copyReservations(byte[] counterKey) {
         return readTable(current -> getEscrows(current).copyAmounts(counterKey));
     }
 
-    /** See {@link LockManager#listOtherReservations}. */
-    List<Lock> listOtherReservations(long transactionId, byte[] counterKey, @Nullable Lock endLock) {
+    /** Returns the reservation locks of other transactions, oldest first, up to {@code endLock} if that is granted. */
+    public List<Lock> listOtherReservations(LockOwner owner, byte[] counterKey, @Nullable Lock endLock) {
         return readTable(current -> getEscrows(current)
                 .streamReservations(counterKey)
                 .takeWhile(reservation -> !reservation.lock().equals(endLock))
-                .filter(reservation -> reservation.holder().transactionId != transactionId)
+                .filter(reservation -> reservation.holder().transactionId != owner.id)
                 .map(EscrowIndex.Reservation::lock)
                 .toList());
     }
@@ -120,9 +244,9 @@ record LockTableReader(SharedLockTable table) {
         return isTentative ? firstLock[0] : null;
     }
 
-    List<Lock> listLocks(long transactionId) {
+    public List<Lock> listHeldLocks(LockOwner owner) {
         return readTable(current -> {
-            LockHolder holder = current.findHolder(transactionId);
+            LockHolder holder = current.findHolder(owner.id);
             return holder == null ? List.of() : holder.getLocks();
         });
     }
@@ -132,20 +256,14 @@ record LockTableReader(SharedLockTable table) {
         return table.readOptimistically(current -> findEarlierAttempt(current, identity) != null);
     }
 
-    boolean isHeldByEarlierAttempt(OwnerIdentity identity, Lock lock) {
-        return table.readOptimistically(current -> {
-            LockHolder earlier = findEarlierAttempt(current, identity);
-            return earlier != null && current.getRules().isHeld(earlier.transactionId, lock);
-        });
-    }
-
     /** Returns whether the transaction is a holder whose locks no later attempt would take over. */
     boolean isSuperseded(long transactionId) {
         return hasHolder(transactionId, holder -> !holder.isLatestAttempt);
     }
 
-    boolean hasRoomForOptionalLocks(long transactionId, List<Lock> addedLocks) {
-        return table.readOptimistically(current -> current.hasRoomForOptionalLocks(transactionId, addedLocks));
+    /** Returns whether {@code locks} would leave half of the table to other transactions. */
+    public boolean hasRoomForOptionalLocks(LockOwner owner, List<Lock> addedLocks) {
+        return table.readOptimistically(current -> current.hasRoomForOptionalLocks(owner.id, addedLocks));
     }
 
     /** See {@link SharedLockTable#readTable}. */
@@ -201,5 +319,12 @@ record LockTableReader(SharedLockTable table) {
 
     private static EscrowIndex getEscrows(LockTable current) {
         return current.getRules().granted().getEscrows();
+    }
+
+    private boolean isHeldByEarlierAttempt(OwnerIdentity identity, Lock lock) {
+        return table.readOptimistically(current -> {
+            LockHolder earlier = findEarlierAttempt(current, identity);
+            return earlier != null && current.getRules().isHeld(earlier.transactionId, lock);
+        });
     }
 }

@@ -210,17 +210,17 @@ record ReplicaTransactionManager(
 
     @Override
     public boolean hasEarlierLockHolder(long ownerId, int attempt) {
-        return services.locks().hasEarlierAttempt(ownerId, attempt);
+        return services.locks().getTable().hasEarlierAttempt(ownerId, attempt);
     }
 
     @Override
     public List<Long> listLockOwnerIds() {
-        return services.locks().listOwnerIds();
+        return services.locks().getTable().listOwnerIds();
     }
 
     @Override
     public SetMultimap<Integer, Long> getLockHolderIdsByKeyspace() {
-        return services.locks().getHolderIdsByKeyspace();
+        return services.locks().getTable().getHolderIdsByKeyspace();
     }
 
     @Override
@@ -230,7 +230,7 @@ record ReplicaTransactionManager(
                 .listAllNodes()
                 .forEach(status ->
                         names.put(status.member().id(), status.member().name()));
-        return services.locks().listWaits(maxCount, memberId -> names.getOrDefault(memberId, ""));
+        return services.locks().getTable().listWaits(maxCount, memberId -> names.getOrDefault(memberId, ""));
     }
 
     private ReplicationStatus.State getState() {

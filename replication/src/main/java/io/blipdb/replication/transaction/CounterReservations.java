@@ -68,7 +68,9 @@ final class CounterReservations {
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
     boolean isHotCounter(byte[] key) {
-        boolean isHot = services.contention().isHotCounter(key) || manager.hasReservations(key) || sharesCounter(key);
+        boolean isHot = services.contention().isHotCounter(key)
+                || manager.getTable().hasReservations(key)
+                || sharesCounter(key);
         queue.recordIncrement(key, isHot);
         return isHot;
     }
@@ -95,7 +97,7 @@ final class CounterReservations {
         LockOwner owner = settings.getLockOwner();
         if (settings.getPolicy().kind().isSingleStatement()
                 && !owner.hasSentCommand()
-                && !manager.hasReservations(delta.key())) {
+                && !manager.getTable().hasReservations(delta.key())) {
             return null;
         }
         byte[] reservation = evaluator.createReservation(delta.steps().getLast());
@@ -109,13 +111,13 @@ final class CounterReservations {
     }
 
     boolean hasRoom(Claim claim) {
-        return manager.hasRoomForOptionalLocks(settings.getLockOwner(), listLocks(claim));
+        return manager.getTable().hasRoomForOptionalLocks(settings.getLockOwner(), listLocks(claim));
     }
 
     /** Runs {@code nextStep} once {@code claim} is reserved, or throws {@code restart} if its guard has become false. */
     CompletableFuture<@Nullable Void> reserveDelta(
             Claim claim, Supplier<RestartStatementException> restart, Step nextStep) {
-        Lock heldLock = manager.findHeldReservation(settings.getLockOwner(), claim.lock());
+        Lock heldLock = manager.getTable().findHeldReservation(settings.getLockOwner(), claim.lock());
         var attempt = new Attempt(
                 heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock), restart, nextStep);
         if ((heldLock != null || settings.getLockOwner().isCopy())
@@ -150,7 +152,7 @@ final class CounterReservations {
         if (!unusedLocks.isEmpty() && !settings.getPolicy().isReplay()) {
             LockOwner owner = settings.getLockOwner();
             List<Lock> locks = unusedLocks.stream()
-                    .map(lock -> requireNonNullElse(manager.findHeldReservation(owner, lock), lock))
+                    .map(lock -> requireNonNullElse(manager.getTable().findHeldReservation(owner, lock), lock))
                     .toList();
             var _ = manager.releaseLocks(owner, locks);
             unusedLocks.clear();
@@ -165,11 +167,11 @@ final class CounterReservations {
         LockOwner owner = settings.getLockOwner();
         for (Write write : writes) {
             if (write.access().kind() != AccessKind.WRITE
-                    || !manager.hasReservations(write.entry().key)
-                    || !manager.holdsLock(owner, Lock.of(write.access()))) {
+                    || !manager.getTable().hasReservations(write.entry().key)
+                    || !manager.getTable().holdsLock(owner, Lock.of(write.access()))) {
                 continue;
             }
-            List<Lock> others = manager.listOtherReservations(owner, write.entry().key, null);
+            List<Lock> others = manager.getTable().listOtherReservations(owner, write.entry().key, null);
             byte[] value = write.value();
             if (!others.isEmpty()
                     && (value == null || !evaluator.areApplicableInAnyOrder(value, countReservations(others)))) {
@@ -229,7 +231,7 @@ final class CounterReservations {
 
         /** Far from the guard, the order of the reservations does not matter. */
         private CompletableFuture<@Nullable Void> checkAllReservations() {
-            Multiset<RowKey> reservations = manager.copyReservations(key);
+            Multiset<RowKey> reservations = manager.getTable().copyReservations(key);
             reservations.setCount(getAmount(claim.lock()), 0, 1);
             return continueAfter(awaitCertifiedCommits(), () -> {
                 byte[] value = snapshot.readLatestValue(key);
@@ -240,7 +242,7 @@ final class CounterReservations {
         }
 
         private CompletableFuture<@Nullable Void> checkEarlierReservations() {
-            List<Lock> earlier = manager.listOtherReservations(owner, key, claim.lock());
+            List<Lock> earlier = manager.getTable().listOtherReservations(owner, key, claim.lock());
             return continueAfter(awaitCertifiedCommits(), () -> {
                 List<byte[]> steps = claim.delta().steps();
                 byte[] value = GuardedDelta.applySteps(

@@ -181,7 +181,7 @@ final class ImmediateLocks {
     /** Fails if a denied {@code range} has a locked row, and otherwise adds it without its locked absent keys. */
     private void addBetweenAbsentKeys(Lock range) {
         Set<byte[]> absentKeys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Lock lock : manager.listKeyLocks(owner, range)) {
+        for (Lock lock : manager.getTable().listKeyLocks(owner, range)) {
             if (lock.flag() == LockFlag.INSERTED || snapshot.readValue(lock.key()) != null) {
                 throw refuseLockedRow();
             }
@@ -209,11 +209,12 @@ final class ImmediateLocks {
             throw restarts.restartStaleStatement();
         }
         boolean isRequired = sinceSeqno == IGNORES_COMMITS;
-        CompletableFuture<@Nullable Void> answer = manager.requestAvailableLocks(owner, locks, maxCount, sinceSeqno);
+        CompletableFuture<@Nullable Void> answer =
+                manager.requestAvailableLocks(owner, locks, locks, maxCount, sinceSeqno);
         return snapshot.continueAfter(restarts.recordBarrier(answer), () -> {
             if (!isRequired && !data.getPolicy().isReplay()) {
                 locks.stream()
-                        .filter(lock -> lock.end() == null && manager.holdsLock(owner, lock))
+                        .filter(lock -> lock.end() == null && manager.getTable().holdsLock(owner, lock))
                         .forEach(skippingLocks::add);
             }
             Lock tableWait = owner.findTableWait();
@@ -227,7 +228,7 @@ final class ImmediateLocks {
             }
             // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
             if (isRequired || !snapshot.isUnverified()) {
-                deniedLocks.addAll(manager.listDenied(owner, locks, maxCount));
+                deniedLocks.addAll(manager.getTable().listDenied(owner, locks, maxCount));
             }
             return ReplicatedTransaction.COMPLETED;
         });

@@ -178,10 +178,12 @@ final class LockAcquisition {
             return null;
         }
         List<Lock> inserts = restarts.isAllowed() && insertWaitCount < MAX_INSERT_WAIT_COUNT
-                ? manager.listInsertLocks(owner, pending.gaps)
+                ? manager.getTable().listInsertLocks(owner, pending.gaps)
                 : List.of();
         if (isFinal) {
-            if (!manager.listInsertLocks(owner, pending.immediateGaps).isEmpty()) {
+            if (!manager.getTable()
+                    .listInsertLocks(owner, pending.immediateGaps)
+                    .isEmpty()) {
                 throw statement.getImmediateLocks().refuseLockedRow();
             }
             pending.gaps = List.of();
@@ -201,8 +203,8 @@ final class LockAcquisition {
         for (int index = 0; index < pending.references.size(); index++) {
             Lock parent = pending.references.get(index);
             // Only an exclusive lock conflicts with both a shared lock and an increment.
-            if (manager.hasConflictingHolder(owner, parent.withMode(RowLockMode.SHARED))
-                    && manager.hasConflictingHolder(owner, parent.withMode(RowLockMode.INCREMENT))) {
+            if (manager.getTable().hasConflictingHolder(owner, parent.withMode(RowLockMode.SHARED))
+                    && manager.getTable().hasConflictingHolder(owner, parent.withMode(RowLockMode.INCREMENT))) {
                 waits = append(waits, parent.toWaitOnly());
             }
         }
@@ -210,7 +212,8 @@ final class LockAcquisition {
                 ? waits
                 : concat(
                         waits,
-                        Lists.transform(manager.listInsertLocks(owner, pending.absentParents), Lock::toWaitOnly));
+                        Lists.transform(
+                                manager.getTable().listInsertLocks(owner, pending.absentParents), Lock::toWaitOnly));
     }
 
     private @Nullable CompletableFuture<@Nullable Void> requestLocks() {
@@ -251,7 +254,7 @@ final class LockAcquisition {
         weakLocks = locks;
         // A read of a row whose insert lock is still weak does not exclude yet.
         acknowledgesReads = acknowledgesReads
-                && manager.listNewLocks(owner, pending.readKeys).isEmpty();
+                && manager.getTable().listNewLocks(owner, pending.readKeys).isEmpty();
         return true;
     }
 
@@ -260,7 +263,7 @@ final class LockAcquisition {
             return null;
         }
         List<Lock> chunk = optionalInserts.subList(0, LockSets.countFittingLocks(optionalInserts));
-        List<Lock> locks = manager.listNewLocks(owner, chunk);
+        List<Lock> locks = manager.getTable().listNewLocks(owner, chunk);
         if (chunk.isEmpty() || (!locks.isEmpty() && !settings.hasRoom(locks))) {
             return null;
         }
@@ -285,7 +288,8 @@ final class LockAcquisition {
             step = keepsLocks ? step : Step.COMPLETE;
             return null;
         }
-        List<Lock> locks = LockSets.coverLocks(concat(concat(keys, ranges), manager.listBlocked(owner, entries)));
+        List<Lock> locks = LockSets.coverLocks(
+                concat(concat(keys, ranges), manager.getTable().listBlocked(owner, entries)));
         boolean locksReads = currentPlan.excludes() || statement.locksPlainReads();
         if (isFree || !isSingleStatement() || hasAwaitedHolders || locksReads || isExecuting || !restarts.isAllowed()) {
             List<Lock> request = locks.isEmpty() ? locks : LockPlanner.addReferences(locks, pending, settings);
@@ -389,8 +393,9 @@ final class LockAcquisition {
         List<Lock> heldLocks = unconfirmedLocks.isEmpty()
                 ? unconfirmedLocks
                 : unconfirmedLocks.stream().filter(settings::isHeld).toList();
-        unconfirmedLocks =
-                purpose == LockPurpose.EXCLUSION ? concat(heldLocks, manager.listNewLocks(owner, locks)) : heldLocks;
+        unconfirmedLocks = purpose == LockPurpose.EXCLUSION
+                ? concat(heldLocks, manager.getTable().listNewLocks(owner, locks))
+                : heldLocks;
         return acquireLocks(locks, keys, isExecuting ? List.of() : heldLocks, purpose);
     }
 
@@ -403,12 +408,13 @@ final class LockAcquisition {
         long timeoutNanos = settings.getLockWaitTimeoutNanos();
         if (settings.getPolicy().kind() == StatementKind.BACKGROUND) {
             // A batch waits only while it holds nothing, so it is in no cycle that could fail a client.
-            if (timeoutNanos == 0 || !manager.listHeldLocks(owner).isEmpty()) {
+            if (timeoutNanos == 0 || !manager.getTable().listHeldLocks(owner).isEmpty()) {
                 return acquireWithoutQueueing(locks);
             }
             if (locks.size() > 1) {
-                List<Lock> awaited =
-                        manager.listBlocked(owner, locks).stream().limit(1).toList();
+                List<Lock> awaited = manager.getTable().listBlocked(owner, locks).stream()
+                        .limit(1)
+                        .toList();
                 CompletableFuture<@Nullable Void> wait = acquireLocks(awaited, keys, List.of(), purpose);
                 return wait == null
                         ? acquireWithoutQueueing(locks)
@@ -427,9 +433,9 @@ final class LockAcquisition {
     /** A request that queues holds its earlier locks until its timeout is known, and a client could close a cycle. */
     private CompletableFuture<@Nullable Void> acquireWithoutQueueing(List<Lock> locks) {
         CompletableFuture<@Nullable Void> answer =
-                manager.requestAvailableLocks(owner, locks, locks.size(), Long.MAX_VALUE);
+                manager.requestAvailableLocks(owner, locks, locks, locks.size(), Long.MAX_VALUE);
         return data.getSnapshot().continueAfter(restarts.recordBarrier(answer), () -> {
-            if (!manager.listDenied(owner, locks, locks.size()).isEmpty()) {
+            if (!manager.getTable().listDenied(owner, locks, locks.size()).isEmpty()) {
                 throw new TransactionException(Reason.LOCK_NOT_AVAILABLE, "A row of the batch is locked");
             }
             return ReplicatedTransaction.COMPLETED;

@@ -135,7 +135,10 @@ final class ParentLocks {
     }
 
     private boolean holdsLock(Lock lock) {
-        return data.getServices().locks().holdsLock(data.getSettings().getLockOwner(), lock);
+        return data.getServices()
+                .locks()
+                .getTable()
+                .holdsLock(data.getSettings().getLockOwner(), lock);
     }
 
     private boolean hasChildRead(DeferredParents parents) {

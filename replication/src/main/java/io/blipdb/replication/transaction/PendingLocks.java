@@ -56,7 +56,7 @@ final class PendingLocks {
     /** They take no lock, but must see the latest commits: foreign key parents, and rows that a locking read has rejected. */
     List<Access> currentReads = List.of();
 
-    /** What locking reads have examined without certification; see {@link ExaminedRows}. */
+    /** What locking reads have examined without certification. */
     List<Access> examinedReads = List.of();
 
     /** The catalog records that define the keys of the other locks. Alone they need no validation. */

@@ -51,10 +51,10 @@ final class PredictedLocks implements LockPrefetch {
         boolean needsOtherRequest = pending.reservation != null || !pending.immediateLocks.isEmpty();
         predicted.endStatement();
         predicted.beginStatement(false);
-        List<Lock> newLocks = manager.listNewLocks(owner, plan.request());
+        List<Lock> newLocks = manager.getTable().listNewLocks(owner, plan.request());
         List<Lock> request = SharedLists.concat(List.copyOf(locks), newLocks);
         if (needsOtherRequest
-                || !manager.listBlocked(owner, newLocks).isEmpty()
+                || !manager.getTable().listBlocked(owner, newLocks).isEmpty()
                 || !LockSets.fitsRequest(request)
                 || !data.getSettings().hasRoom(request)) {
             return false;
@@ -74,7 +74,7 @@ final class PredictedLocks implements LockPrefetch {
         }
         List<Lock> request = List.copyOf(locks);
         CompletableFuture<@Nullable Void> answer =
-                manager.requestAvailableLocks(owner, request, request.size(), Long.MAX_VALUE);
+                manager.requestAvailableLocks(owner, request, request, request.size(), Long.MAX_VALUE);
         return data.getSnapshot()
                 .continueAfter(data.getStatementLocks().getRestarts().recordBarrier(answer), () -> {
                     releaseLocksBehindDenial(request);
@@ -96,7 +96,7 @@ final class PredictedLocks implements LockPrefetch {
 
     /** The denied statement will wait, and with later locks the transaction could then close a cycle. */
     private void releaseLocksBehindDenial(List<Lock> request) {
-        List<Lock> denied = manager.listDenied(owner, request, request.size());
+        List<Lock> denied = manager.getTable().listDenied(owner, request, request.size());
         if (denied.isEmpty()) {
             return;
         }

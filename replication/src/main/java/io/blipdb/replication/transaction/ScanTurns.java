@@ -130,7 +130,8 @@ final class ScanTurns {
     /** The replay of a move skips every row that it does not hold. Its original may commit, and release them, at any time. */
     boolean isMoveWithoutRows(int keyspaceId) {
         return settings.getPolicy().replay() == LockPolicy.Replay.MOVE
-                && !manager.hasAttemptWithLock(settings.getLockOwner(), lock -> lock.keyspaceId() == keyspaceId);
+                && !manager.getTable()
+                        .hasAttemptWithLock(settings.getLockOwner(), lock -> lock.keyspaceId() == keyspaceId);
     }
 
     void recordSkippedRows(int rowCount) {
@@ -152,7 +153,8 @@ final class ScanTurns {
             scanTurn.endScan(candidates.size(), skippedCount, null);
         }
         return new RestartStatementException(answer.whenComplete((_, _) -> {
-            deniedCount = manager.listDenied(owner, candidates, rowCount).size();
+            deniedCount =
+                    manager.getTable().listDenied(owner, candidates, rowCount).size();
             int lockCount = Math.min(rowCount, candidates.size() - deniedCount);
             needsOwnScan |= lockCount > 0;
             if (scanTurn != null) {
@@ -218,7 +220,7 @@ final class ScanTurns {
         LockOwner owner = settings.getLockOwner();
         CompletableFuture<@Nullable Void> answer = scan.getLocks().isEmpty()
                 ? ReplicatedTransaction.COMPLETED
-                : manager.requestSharedCandidates(owner, scan, rowCount);
+                : manager.requestAvailableLocks(owner, scan.getLocks(), List.of(), rowCount, scan.getSeqno());
         return snapshot.continueAfter(answer, () -> ReplicatedTransaction.COMPLETED)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
@@ -231,7 +233,7 @@ final class ScanTurns {
 
     private void recordGrant(Turn scanTurn, SharedScan scan, QueryKey query, int rowCount) {
         LockOwner owner = settings.getLockOwner();
-        List<Lock> heldLocks = manager.listHeldLocks(owner).stream()
+        List<Lock> heldLocks = manager.getTable().listHeldLocks(owner).stream()
                 .filter(lock -> lock.keyspaceId() == query.keyspaceId())
                 .toList();
         List<Integer> indexes = heldLocks.stream()

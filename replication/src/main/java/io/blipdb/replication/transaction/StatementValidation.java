@@ -3,7 +3,11 @@ package io.blipdb.replication.transaction;
 import static io.blipdb.replication.transaction.SharedLists.append;
 import static io.blipdb.replication.transaction.SharedLists.concat;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
@@ -78,15 +82,20 @@ final class StatementValidation {
         return plainReads;
     }
 
-    /** See {@link ExaminedRows}. It precedes the validation, which finds a writer that has committed meanwhile. */
+    /**
+     * InnoDB's locking read at READ COMMITTED waits for the writer of each row that it examines, and only then rejects the row.
+     * Here it does not wait, so such a row stays certified. Otherwise two transactions could each miss the other's update. This
+     * precedes the validation, which finds a writer that has committed meanwhile.
+     */
     private static void certifyExaminedRows(TransactionData data, List<Access> examined) {
         if (examined.isEmpty()) {
             return;
         }
         List<Lock> writeLocks = data.getServices()
                 .locks()
+                .getTable()
                 .listWriteLocks(data.getSettings().getLockOwner(), LockSets.toLocks(examined));
-        ExaminedRows.listLockedReads(examined, writeLocks).forEach(data.getTable()::addAccess);
+        listLockedReads(examined, writeLocks).forEach(data.getTable()::addAccess);
         if (data.getWriteCount() > 0) {
             // A writer that no validation finds may in turn have missed the writes of this transaction.
             examined.stream().filter(data.getSnapshot()::hasLaterConflict).forEach(data.getTable()::addAccess);
@@ -109,5 +118,27 @@ final class StatementValidation {
             }
         }
         return false;
+    }
+
+    /** Returns the parts of {@code reads} that overlap one of {@code writeLocks}. */
+    private static List<Access> listLockedReads(List<Access> reads, List<Lock> writeLocks) {
+        if (writeLocks.isEmpty()) {
+            return List.of();
+        }
+        RangeSet<RowKey> lockedKeys = TreeRangeSet.create();
+        writeLocks.forEach(lock -> lockedKeys.add(toRange(lock.toAccess())));
+        List<Access> lockedReads = new ArrayList<>();
+        for (Access read : reads) {
+            for (Range<RowKey> overlap : lockedKeys.subRangeSet(toRange(read)).asRanges()) {
+                byte[] start = overlap.lowerEndpoint().bytes();
+                byte[] end = read.end() == null ? null : overlap.upperEndpoint().bytes();
+                lockedReads.add(new Access(AccessKind.READ, start, end, read.columnMask()));
+            }
+        }
+        return lockedReads;
+    }
+
+    private static Range<RowKey> toRange(Access access) {
+        return Range.closedOpen(new RowKey(access.key()), new RowKey(access.getExclusiveEnd()));
     }
 }

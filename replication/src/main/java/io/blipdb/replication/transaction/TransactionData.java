@@ -341,7 +341,7 @@ final class TransactionData {
 
     /** See {@link CounterReservations#checkWrites}. */
     void checkReservations() {
-        if (settings.hasLockOwner() && services.locks().mayHaveReservations()) {
+        if (settings.hasLockOwner() && services.locks().getTable().mayHaveReservations()) {
             getReservations().checkWrites(getTable().listWritesAfter(getTable().getStatementStartWriteCount()));
         }
     }

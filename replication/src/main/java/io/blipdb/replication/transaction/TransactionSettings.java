@@ -62,12 +62,12 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
 
     @Override
     public boolean isHeld(Lock lock) {
-        return lockOwner != null && services.locks().isHeld(lockOwner, lock);
+        return lockOwner != null && services.locks().getTable().isHeld(lockOwner, lock);
     }
 
     @Override
     public boolean hasRoom(List<Lock> locks) {
-        return services.locks().hasRoomForOptionalLocks(getLockOwner(), locks);
+        return services.locks().getTable().hasRoomForOptionalLocks(getLockOwner(), locks);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
@@ -25,7 +26,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import io.blipdb.replication.TransactionException.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence of one transaction's statements: which snapshot each reads, and what it records of its reads. */
@@ -156,11 +156,12 @@ final class TransactionStatements implements StatementControl {
         long timeoutNanos = Math.min(
                 settings.getLockWaitTimeoutNanos(),
                 areOptional ? TimeUnit.SECONDS.toNanos(retryCount - FIRST_LOCKING_RETRY + 1L) : Long.MAX_VALUE);
-        CompletableFuture<@Nullable Void> wait =
-                services.locks().acquireLocks(settings.getLockOwner(), locks, locks, LockPurpose.PROGRESS, timeoutNanos);
+        CompletableFuture<@Nullable Void> wait = services.locks()
+                .acquireLocks(settings.getLockOwner(), locks, locks, LockPurpose.PROGRESS, timeoutNanos);
         if (wait != null && areOptional) {
-            wait = wait.<@Nullable Void>exceptionallyCompose(failure -> failure instanceof TransactionException refusal
-                            && (refusal.getReason() == Reason.LOCK_WAIT_TIMEOUT || refusal.getReason() == Reason.DEADLOCK)
+            wait = wait.exceptionallyCompose(failure -> failure instanceof TransactionException refusal
+                            && (refusal.getReason() == Reason.LOCK_WAIT_TIMEOUT
+                                    || refusal.getReason() == Reason.DEADLOCK)
                     ? COMPLETED
                     : CompletableFuture.<@Nullable Void>failedFuture(failure));
         }

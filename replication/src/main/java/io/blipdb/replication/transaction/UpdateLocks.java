@@ -113,6 +113,7 @@ final class UpdateLocks {
     boolean holdsTentativeLock(byte[] key) {
         return isPreemptible
                 && services.locks()
+                        .getTable()
                         .hasAttemptWithLock(
                                 data.getSettings().getLockOwner(),
                                 lock -> lock.flag() == LockFlag.TENTATIVE && lock.containsKey(key));
@@ -125,7 +126,9 @@ final class UpdateLocks {
             return lock;
         }
         boolean queues = read.end() == null
-                && services.locks().hasConflictingHolder(data.getSettings().getLockOwner(), lock);
+                && services.locks()
+                        .getTable()
+                        .hasConflictingHolder(data.getSettings().getLockOwner(), lock);
         return lock.withFlag(queues ? LockFlag.TENTATIVE : LockFlag.PREEMPTIBLE);
     }
 

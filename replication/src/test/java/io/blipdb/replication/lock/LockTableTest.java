@@ -108,7 +108,7 @@ class LockTableTest {
         });
 
         do {
-            assertThat(new LockTableReader(table).isHeld(-1, createLock.apply(500)))
+            assertThat(new LockTableReader(table).isGranted(-1, createLock.apply(500)))
                     .isTrue();
             assertThat(new LockTableReader(table).hasConflict(-1, createLock.apply(502)))
                     .isFalse();

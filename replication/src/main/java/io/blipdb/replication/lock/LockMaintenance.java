@@ -1,0 +1,104 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.group.Group;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Ends the locks that no transaction of this node will: those of failed holders, of sessions that nobody has taken over, and of
+ * an earlier process. The monitor of the {@link LockManager} guards it.
+ */
+final class LockMaintenance {
+    private final int memberId;
+    private final LockTableReader table;
+    private final LockRequests requests;
+    private final TakeoverTimer takeoverTimer;
+    private final HolderMonitor monitor;
+
+    /** The transactions that have ended here and keep their locks for a takeover, with the time of their end. */
+    private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
+
+    private long nextOrphanSearchNanos;
+
+    LockMaintenance(Group group, LockTableReader table, LockRequests requests, long nowNanos) {
+        this.memberId = group.getLocalMemberId();
+        this.table = table;
+        this.requests = requests;
+        takeoverTimer = new TakeoverTimer(group.getEvictionTimeout(), nowNanos);
+        monitor = new HolderMonitor(group, takeoverTimer, nowNanos);
+        nextOrphanSearchNanos = nowNanos;
+    }
+
+    HolderMonitor getMonitor() {
+        return monitor;
+    }
+
+    void keepLocksForTakeover(LockOwner owner) {
+        movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
+    }
+
+    /** Runs while the node is in the primary component. For {@code awaitsStatements}, see {@link SingleStatementWaits}. */
+    void onTick(
+            long nowNanos,
+            long appliedSeqno,
+            boolean hasQueuedOwner,
+            boolean awaitsStatements,
+            CompletionBatch completions) {
+        takeoverTimer.advanceClock(nowNanos);
+        monitor.recordProgress(nowNanos, appliedSeqno, !table.isEmpty());
+        releaseUnmovedLocks(completions);
+        sendMaintenanceCommands(hasQueuedOwner, awaitsStatements, nowNanos);
+    }
+
+    /** A request that follows the takeover in the log gets locks for the earlier attempt, which nobody takes over. */
+    private void releaseUnmovedLocks(CompletionBatch completions) {
+        for (var entries = movingOwners.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<LockOwner, Long> entry = entries.next();
+            if (!takeoverTimer.hasExpired(entry.getValue()) && !table.isSuperseded(entry.getKey().id)) {
+                continue;
+            }
+            if (!entry.getKey().isEnded) {
+                requests.endTransaction(entry.getKey(), true, completions);
+            }
+            entries.remove();
+        }
+    }
+
+    /** Revokes the locks of failed holders, and releases those that an earlier process or a lost command has left. */
+    private void sendMaintenanceCommands(boolean hasQueuedOwner, boolean awaitsStatements, long nowNanos) {
+        if (requests.hasPendingMaintenance()) {
+            return;
+        }
+        if ((hasQueuedOwner || awaitsStatements) && monitor.suspectsMember(nowNanos)) {
+            table.readTable(current -> monitor.listRevocations(current, awaitsStatements, nowNanos))
+                    .forEach(requests::sendMaintenanceCommand);
+        }
+        if (nowNanos - nextOrphanSearchNanos >= 0) {
+            nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
+            table.readTable(this::listOrphanCommands).forEach(requests::sendMaintenanceCommand);
+        }
+    }
+
+    private List<LockCommand> listOrphanCommands(LockTable current) {
+        List<LockCommand> commands = new ArrayList<>();
+        for (LockHolder holder : current.getHolders()) {
+            if (holder.memberId != memberId) {
+                if (monitor.hasExpired(holder.memberId)) {
+                    commands.add(new LockCommand.Revoke(
+                            holder.transactionId, holder.grantSeqno, LockCommand.Revoke.Scope.HOLDER));
+                }
+            } else if (!requests.hasOwner(holder.transactionId)) {
+                // A routed session of the earlier process may still be moving.
+                if (!holder.hasMovableLocks() || takeoverTimer.hasExpired(0)) {
+                    commands.add(new LockCommand.Release(holder.transactionId, 0));
+                } else if (holder.queuedRequest != null) {
+                    commands.add(new LockCommand.CancelWait(holder.transactionId));
+                }
+            }
+        }
+        return commands;
+    }
+}
