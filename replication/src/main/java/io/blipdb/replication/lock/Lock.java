@@ -176,6 +176,10 @@ public final class Lock {
         return (resource == Resource.TABLE || resource == Resource.GLOBAL) && flag != LockFlag.INTENTION;
     }
 
+    boolean awaitsEscrow() {
+        return flag == LockFlag.WAIT_ONLY && escrow != null;
+    }
+
     /** Returns the nominal heap cost. */
     public int getWeightBytes() {
         return OBJECT_OVERHEAD_BYTES + getKeyBytes();

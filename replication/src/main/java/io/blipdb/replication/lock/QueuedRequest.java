@@ -44,11 +44,15 @@ final class QueuedRequest {
      *
      * <p>Transactions share the increment and reference locks of a row, where InnoDB would have admitted one at a time. They
      * would deadlock when they go on to lock that row, so such an upgrade passes the locks of a holder that waits. That holder
-     * keeps them, but can neither use them nor commit until the passing transaction has ended.
+     * keeps them, but can neither use them nor commit until the passing transaction has ended. A wait for an escrow is no
+     * upgrade.
      */
     boolean waitsForGrant(LockHolder other, Lock granted) {
         QueuedRequest otherRequest = other.queuedRequest;
-        if (other.equals(holder) || otherRequest == null || !isPassable(granted)) {
+        if (other.equals(holder)
+                || otherRequest == null
+                || !isPassable(granted)
+                || awaitedLocks.getFirst().awaitsEscrow()) {
             return !other.equals(holder);
         }
         byte[] key = granted.key();

@@ -263,6 +263,41 @@ class HotCounterTest {
     }
 
     @Test
+    void upgradeThatWaitedForAThirdBuyerPassesTheBuyerWhoAwaitsItsUnits() {
+        SimulatedConnection third = cluster.openConnection(0);
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50");
+        cluster.executeScript(third, "BEGIN");
+        cluster.executeScript(first, "ROLLBACK; BEGIN; " + formatSale(1));
+        cluster.executeScript(third, formatSale(1));
+        cluster.executeScript(first, formatSale(1));
+        CompletableFuture<Response> sale = cluster.startStatement(second, formatSale(2));
+        CompletableFuture<Response> upgrade =
+                cluster.startStatement(first, "SELECT remaining FROM d.stock WHERE id = 2 FOR UPDATE");
+
+        cluster.executeStatement(third, "COMMIT");
+        cluster.runUntil(upgrade::isDone, Duration.ofSeconds(1));
+
+        assertThat(upgrade).as("the upgrade").isDone();
+        assertThat(upgrade.join().listKeys()).containsExactly("0");
+        cluster.executeStatement(first, "COMMIT");
+        assertThat(cluster.awaitResult(sale).errorNumber()).isZero();
+        assertRemaining("0");
+    }
+
+    @Test
+    void buyersWhoAwaitEachOthersUnitsDeadlockAtOnce() {
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1));
+        CompletableFuture<Response> earlierSale = cluster.startStatement(second, formatSale(1));
+        CompletableFuture<Response> laterSale = cluster.startStatement(first, formatSale(1));
+
+        cluster.runUntil(() -> earlierSale.isDone() && laterSale.isDone(), Duration.ofSeconds(1));
+
+        assertThat(List.of(earlierSale, laterSale)).as("the sales").allMatch(CompletableFuture::isDone);
+        assertThat(laterSale.join().errorNumber()).isEqualTo(Response.CONFLICT);
+        assertThat(earlierSale.join().errorNumber()).isZero();
+    }
+
+    @Test
     void undoneSaleKeepsItsUnitAsInInnoDb() {
         cluster.executeScript(first, "SAVEPOINT s; " + formatSale(1) + "; ROLLBACK TO s");
         CompletableFuture<Response> sale = cluster.startStatement(second, formatSale(1));
