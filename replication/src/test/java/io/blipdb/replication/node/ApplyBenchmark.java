@@ -206,7 +206,10 @@ final class ApplyBenchmark {
                 .limit(BACKLOG_WRITESET_COUNT / BACKLOG_BATCH_SIZE)
                 .toList();
         var meter = new ResourceMeter();
-        backlog.forEach(this::applyBatch);
+        backlog.forEach(applier::enqueueBatch);
+        while (applier.hasQueuedBatches()) {
+            applier.applyQueuedBatches(new SilentListener());
+        }
         System.out.println("catch-up: " + meter.formatCosts(BACKLOG_WRITESET_COUNT));
     }
 
