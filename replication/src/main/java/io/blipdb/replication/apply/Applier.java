@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Delivery;
@@ -75,8 +74,6 @@ public final class Applier {
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
 
-    private record QueuedBatch(DeliveryBatch batch, long deliveryNanos) {}
-
     private final Store store;
     private final Group group;
     private final LockManager lockManager;
@@ -89,6 +86,7 @@ public final class Applier {
     private final Queue<QueuedBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
     private final StoreWriter writer;
+    private final Executor writeExecutor;
     private final ChangeCapture capture;
     private final WritesetDecoder decoder = new WritesetDecoder();
     private final WritesetStager stager;
@@ -128,6 +126,7 @@ public final class Applier {
         this.lockManager = lockManager;
         this.locks = new VersionedLocks(lockManager, new ReleasedLockProtocol(group, ticker));
         this.capture = capture;
+        this.writeExecutor = writeExecutor;
         this.stages = counters.getStages();
         this.writer = new StoreWriter(store::write, writeExecutor, stages);
         this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
@@ -200,9 +199,9 @@ public final class Applier {
         long sizeBytes = 0;
         while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
                 && !receiveQueue.isEmpty()) {
-            DeliveryBatch batch = takeQueuedBatch();
-            sizeBytes += certifyBatch(batch, listener);
-            certifiedDeliveryCount += batch.deliveries().size();
+            QueuedBatch queued = takeQueuedBatch();
+            sizeBytes += certifyBatch(queued, listener);
+            certifiedDeliveryCount += queued.getBatch().deliveries().size();
         }
         endBatch(listener);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
@@ -266,33 +265,41 @@ public final class Applier {
         capture.startCapture(appliedState::acquireSnapshot, state.captureState().get());
     }
 
-    private DeliveryBatch takeQueuedBatch() {
+    private QueuedBatch takeQueuedBatch() {
         QueuedBatch queued = receiveQueue.remove();
-        stages.finishStage(Stage.APPLY_QUEUE, queued.deliveryNanos());
-        for (Delivery delivery : queued.batch().deliveries()) {
+        QueuedBatch next = receiveQueue.peek();
+        if (next != null) {
+            writeExecutor.execute(next::decodeAhead);
+        }
+        stages.finishStage(Stage.APPLY_QUEUE, queued.getDeliveryNanos());
+        for (Delivery delivery : queued.getBatch().deliveries()) {
             if (delivery instanceof Delivery.Message message && message.context() instanceof TimedBroadcast broadcast) {
-                stages.recordStage(broadcast.getOrderStage(), queued.deliveryNanos() - broadcast.getBroadcastNanos());
+                stages.recordStage(broadcast.getOrderStage(), queued.getDeliveryNanos() - broadcast.getBroadcastNanos());
             }
         }
-        return queued.batch();
+        return queued;
     }
 
     /** Returns the size of the payloads in bytes. */
-    private long certifyBatch(DeliveryBatch batch, Listener listener) {
+    private long certifyBatch(QueuedBatch queued, Listener listener) {
         long sizeBytes = 0;
-        List<Delivery> remaining = batch.deliveries();
-        if (!remaining.isEmpty()
-                && remaining.getFirst() instanceof Delivery.Message message
+        DeliveryBatch batch = queued.getBatch();
+        List<Delivery> deliveries = batch.deliveries();
+        int startIndex = 0;
+        if (!deliveries.isEmpty()
+                && deliveries.getFirst() instanceof Delivery.Message message
                 && message.trailer() != null) {
             certifyMessage(
                     message,
                     Iterators.singletonIterator(takeStagedWriteset(message, message.trailer(), listener)),
                     listener);
             sizeBytes += message.sizeBytes();
-            remaining = remaining.subList(1, remaining.size());
+            startIndex++;
         }
-        for (List<Delivery> deliveries : Lists.partition(remaining, WritesetDecoder.GROUP_SIZE)) {
-            sizeBytes += certifyDeliveries(deliveries, listener);
+        for (; startIndex < deliveries.size(); startIndex += WritesetDecoder.GROUP_SIZE) {
+            int endIndex = Math.min(startIndex + WritesetDecoder.GROUP_SIZE, deliveries.size());
+            Iterator<Writeset> writesets = decoder.decodeWritesets(queued, startIndex, endIndex, certifier, lockManager);
+            sizeBytes += certifyDeliveries(deliveries.subList(startIndex, endIndex), writesets, listener);
         }
         position = batch.position();
         if (position.seqno() > certifier.getWindow().getCertifiedSeqno()) {
@@ -325,9 +332,8 @@ public final class Applier {
         return store.tryPrepareWrite();
     }
 
-    private long certifyDeliveries(List<Delivery> deliveries, Listener listener) {
+    private long certifyDeliveries(List<Delivery> deliveries, Iterator<Writeset> writesets, Listener listener) {
         long sizeBytes = 0;
-        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier, lockManager);
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
                 checkState(
