@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Delivery;
@@ -74,6 +75,8 @@ public final class Applier {
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
 
+    private record QueuedBatch(DeliveryBatch batch, long deliveryNanos) {}
+
     private final Store store;
     private final Group group;
     private final LockManager lockManager;
@@ -86,7 +89,6 @@ public final class Applier {
     private final Queue<QueuedBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
     private final StoreWriter writer;
-    private final Executor writeExecutor;
     private final ChangeCapture capture;
     private final WritesetDecoder decoder = new WritesetDecoder();
     private final WritesetStager stager;
@@ -126,7 +128,6 @@ public final class Applier {
         this.lockManager = lockManager;
         this.locks = new VersionedLocks(lockManager, new ReleasedLockProtocol(group, ticker));
         this.capture = capture;
-        this.writeExecutor = writeExecutor;
         this.stages = counters.getStages();
         this.writer = new StoreWriter(store::write, writeExecutor, stages);
         this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
@@ -199,9 +200,9 @@ public final class Applier {
         long sizeBytes = 0;
         while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
                 && !receiveQueue.isEmpty()) {
-            QueuedBatch queued = takeQueuedBatch();
-            sizeBytes += certifyBatch(queued, listener);
-            certifiedDeliveryCount += queued.getBatch().deliveries().size();
+            DeliveryBatch batch = takeQueuedBatch();
+            sizeBytes += certifyBatch(batch, listener);
+            certifiedDeliveryCount += batch.deliveries().size();
         }
         endBatch(listener);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
@@ -265,41 +266,33 @@ public final class Applier {
         capture.startCapture(appliedState::acquireSnapshot, state.captureState().get());
     }
 
-    private QueuedBatch takeQueuedBatch() {
+    private DeliveryBatch takeQueuedBatch() {
         QueuedBatch queued = receiveQueue.remove();
-        QueuedBatch next = receiveQueue.peek();
-        if (next != null) {
-            writeExecutor.execute(next::decodeAhead);
-        }
-        stages.finishStage(Stage.APPLY_QUEUE, queued.getDeliveryNanos());
-        for (Delivery delivery : queued.getBatch().deliveries()) {
+        stages.finishStage(Stage.APPLY_QUEUE, queued.deliveryNanos());
+        for (Delivery delivery : queued.batch().deliveries()) {
             if (delivery instanceof Delivery.Message message && message.context() instanceof TimedBroadcast broadcast) {
-                stages.recordStage(broadcast.getOrderStage(), queued.getDeliveryNanos() - broadcast.getBroadcastNanos());
+                stages.recordStage(broadcast.getOrderStage(), queued.deliveryNanos() - broadcast.getBroadcastNanos());
             }
         }
-        return queued;
+        return queued.batch();
     }
 
     /** Returns the size of the payloads in bytes. */
-    private long certifyBatch(QueuedBatch queued, Listener listener) {
+    private long certifyBatch(DeliveryBatch batch, Listener listener) {
         long sizeBytes = 0;
-        DeliveryBatch batch = queued.getBatch();
-        List<Delivery> deliveries = batch.deliveries();
-        int startIndex = 0;
-        if (!deliveries.isEmpty()
-                && deliveries.getFirst() instanceof Delivery.Message message
+        List<Delivery> remaining = batch.deliveries();
+        if (!remaining.isEmpty()
+                && remaining.getFirst() instanceof Delivery.Message message
                 && message.trailer() != null) {
             certifyMessage(
                     message,
                     Iterators.singletonIterator(takeStagedWriteset(message, message.trailer(), listener)),
                     listener);
             sizeBytes += message.sizeBytes();
-            startIndex++;
+            remaining = remaining.subList(1, remaining.size());
         }
-        for (; startIndex < deliveries.size(); startIndex += WritesetDecoder.GROUP_SIZE) {
-            int endIndex = Math.min(startIndex + WritesetDecoder.GROUP_SIZE, deliveries.size());
-            Iterator<Writeset> writesets = decoder.decodeWritesets(queued, startIndex, endIndex, certifier, lockManager);
-            sizeBytes += certifyDeliveries(deliveries.subList(startIndex, endIndex), writesets, listener);
+        for (List<Delivery> deliveries : Lists.partition(remaining, WritesetDecoder.GROUP_SIZE)) {
+            sizeBytes += certifyDeliveries(deliveries, listener);
         }
         position = batch.position();
         if (position.seqno() > certifier.getWindow().getCertifiedSeqno()) {
@@ -332,8 +325,9 @@ public final class Applier {
         return store.tryPrepareWrite();
     }
 
-    private long certifyDeliveries(List<Delivery> deliveries, Iterator<Writeset> writesets, Listener listener) {
+    private long certifyDeliveries(List<Delivery> deliveries, Listener listener) {
         long sizeBytes = 0;
+        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier, lockManager);
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
                 checkState(

@@ -24,23 +24,21 @@ final class WritesetDecoder {
     /** Java has no prefetch, and the compiler removes a load whose result is not stored. */
     private final int[] prefetchResults = new int[GROUP_SIZE];
 
-    /** Returns the writesets among at most GROUP_SIZE deliveries, which {@code certifier} is about to certify. */
-    Iterator<Writeset> decodeWritesets(
-            QueuedBatch queued, int startIndex, int endIndex, Certifier certifier, LockManager locks) {
-        queued.markTaken(endIndex);
-        List<Delivery> deliveries = queued.getBatch().deliveries();
-        for (int index = startIndex; index < endIndex; index++) {
-            if (deliveries.get(index) instanceof Delivery.Message message && queued.findDecodedWriteset(index) == null) {
-                prefetchResults[index - startIndex] = prefetchPayload(message.payload());
+    /** Returns the writesets among at most GROUP_SIZE {@code deliveries}, which {@code certifier} is about to certify. */
+    Iterator<Writeset> decodeWritesets(List<Delivery> deliveries, Certifier certifier, LockManager locks) {
+        List<byte[]> payloads = new ArrayList<>(deliveries.size());
+        for (Delivery delivery : deliveries) {
+            if (delivery instanceof Delivery.Message message) {
+                payloads.add(message.payload());
             }
         }
-        List<Writeset> writesets = new ArrayList<>(endIndex - startIndex);
-        for (int index = startIndex; index < endIndex; index++) {
-            Writeset decoded = queued.findDecodedWriteset(index);
-            if (decoded != null) {
-                writesets.add(decoded);
-            } else if (deliveries.get(index) instanceof Delivery.Message message && Writeset.isWriteset(message.payload())) {
-                writesets.add(Writeset.decode(message.payload()));
+        for (int index = 0; index < payloads.size(); index++) {
+            prefetchResults[index] = prefetchPayload(payloads.get(index));
+        }
+        List<Writeset> writesets = new ArrayList<>(payloads.size());
+        for (byte[] payload : payloads) {
+            if (Writeset.isWriteset(payload)) {
+                writesets.add(Writeset.decode(payload));
             }
         }
         for (int index = 0; index < writesets.size(); index++) {
