@@ -2,6 +2,7 @@ package io.blipdb.replication;
 
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives output from the commits in their total order. Its state is stored with each flush and travels with full
@@ -13,6 +14,9 @@ public interface ChangeSink {
     interface Contents {
         void readKeyspace(int keyspaceId, BiConsumer<byte[], byte[]> entryConsumer);
     }
+
+    /** What the sink has derived from one value in advance. */
+    interface PreparedValue {}
 
     /** Returns the catalog key that exists while the sink needs commits. Each write of it restarts the sink. */
     byte[] getSwitchKey();
@@ -29,6 +33,13 @@ public interface ChangeSink {
 
     /** Returns whether previous values of the keyspace are worth reading ahead. Other threads call it between commits. */
     boolean needsPreviousValues(int keyspaceId);
+
+    /**
+     * Does the part of the work on a small {@code value} that needs no order, or returns null. Several threads call it at
+     * once, between commits, so commits that change the catalog may still precede the one that has the value.
+     */
+    @Nullable
+    PreparedValue prepareValue(int keyspaceId, byte[] value);
 
     void addCommit(CommittedWrites writes);
 

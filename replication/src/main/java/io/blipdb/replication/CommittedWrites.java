@@ -17,6 +17,12 @@ public interface CommittedWrites {
     /** Reads the value before this transaction, perhaps from the disk. It is undefined within a deleted range. */
     byte @Nullable [] readPreviousValue(int index);
 
+    /** Returns the result of {@link ChangeSink#prepareValue} for {@link #getValue}, if it was called. */
+    ChangeSink.@Nullable PreparedValue findPreparedValue(int index);
+
+    /** The same for {@link #readPreviousValue}. */
+    ChangeSink.@Nullable PreparedValue findPreparedPreviousValue(int index);
+
     /** Returns the annotations in the order in which their keys were inserted. Each access decodes one. */
     List<Annotation> getAnnotations();
 }

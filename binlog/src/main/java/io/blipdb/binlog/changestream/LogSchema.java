@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LogSchema {
     private final Map<RowKey, Table> tablesByCatalogKey = new HashMap<>();
     private final Map<Integer, Table> tablesByKeyspaceId = new HashMap<>();
-    private final Map<Integer, TableFormat> formatsByKeyspaceId = new HashMap<>();
+    private final Map<Integer, TableFormat> formatsByKeyspaceId = new ConcurrentHashMap<>();
     private final Map<String, String> variables = new ConcurrentHashMap<>();
 
     /** Takes over one record of the catalog, or its deletion. */
@@ -49,7 +49,7 @@ final class LogSchema {
         return tablesByKeyspaceId.containsKey(keyspaceId);
     }
 
-    /** Returns null unless the keyspace {@link #hasRows}. */
+    /** Returns null unless the keyspace {@link #hasRows}. Several threads may call it between records. */
     @Nullable
     TableFormat findFormat(int keyspaceId) {
         Table table = tablesByKeyspaceId.get(keyspaceId);

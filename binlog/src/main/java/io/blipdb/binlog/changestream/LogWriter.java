@@ -75,6 +75,11 @@ public final class LogWriter implements ChangeSink, Closeable {
     }
 
     @Override
+    public @Nullable PreparedValue prepareValue(int keyspaceId, byte[] value) {
+        return requireNonNull(log).prepareRow(keyspaceId, value);
+    }
+
+    @Override
     public void addCommit(CommittedWrites writes) {
         requireNonNull(log).addCommit(writes);
     }

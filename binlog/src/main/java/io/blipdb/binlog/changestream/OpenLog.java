@@ -105,6 +105,11 @@ final class OpenLog implements Closeable {
         return schema.hasRows(keyspaceId);
     }
 
+    @Nullable
+    RowImage prepareRow(int keyspaceId, byte[] value) {
+        return RowImage.tryEncode(schema, keyspaceId, value);
+    }
+
     void addCommit(CommittedWrites writes) {
         if (failure != null) {
             return;

@@ -7,6 +7,7 @@ import io.blipdb.binlog.changestream.format.EventWriter;
 import io.blipdb.binlog.changestream.format.EventWriter.RowChange;
 import io.blipdb.binlog.changestream.format.TableFormat;
 import io.blipdb.replication.Annotation;
+import io.blipdb.replication.ChangeSink.PreparedValue;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
@@ -97,8 +98,10 @@ final class TransactionEncoder {
         for (Annotation row : writes.getAnnotations()) {
             TableFormat table = findTable(row.key());
             if (table != null) {
-                writeChange(table, RowChange.INSERT, null, row.value());
-                writeChange(table, RowChange.DELETE, row.value(), null);
+                for (RowChange change : List.of(RowChange.INSERT, RowChange.DELETE)) {
+                    beginChange(table, change);
+                    writeImage(table, row.value(), null);
+                }
             }
         }
         int updateCount = 0;
@@ -197,11 +200,18 @@ final class TransactionEncoder {
     }
 
     private void writeChange(int index, RowChange change, byte @Nullable [] previous, byte @Nullable [] value) {
-        writeChange(requireNonNull(findTable(index)), change, previous, value);
+        TableFormat table = requireNonNull(findTable(index));
+        beginChange(table, change);
+        if (previous != null) {
+            writeImage(table, previous, writes.findPreparedPreviousValue(index));
+        }
+        if (value != null) {
+            writeImage(table, value, writes.findPreparedValue(index));
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void writeChange(TableFormat table, RowChange change, byte @Nullable [] previous, byte @Nullable [] value) {
+    private void beginChange(TableFormat table, RowChange change) {
         if (table != openTable || change != openChange || events.getRowsSizeBytes() >= MAX_ROWS_EVENT_BYTES) {
             if (openTable == null) {
                 events.beginTransaction(transactionNumber);
@@ -213,14 +223,15 @@ final class TransactionEncoder {
             openTable = table;
             openChange = change;
         }
-        writeImage(table, previous);
-        writeImage(table, value);
     }
 
-    private void writeImage(TableFormat table, byte @Nullable [] value) {
+    @SuppressWarnings("ReferenceEquality")
+    private void writeImage(TableFormat table, byte[] value, @Nullable PreparedValue prepared) {
         try {
-            if (value != null) {
-                table.writeRow(buffer, table.getTable().getLayout().decodeRow(value));
+            if (prepared instanceof RowImage image && image.format() == table) {
+                buffer.writeBytes(image.bytes());
+            } else {
+                table.writeRow(buffer, value);
             }
         } catch (RuntimeException failure) {
             throw new EncodingException(

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.Annotation;
 import io.blipdb.replication.ChangeSink;
+import io.blipdb.replication.ChangeSink.PreparedValue;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
@@ -35,7 +36,10 @@ final class PreviousValues {
     private static final int MAX_READ_AHEAD_WRITE_COUNT = 256;
     private static final byte[] ABSENT = {};
 
-    private final Map<RowKey, Supplier<byte @Nullable []>> laterWrites = new HashMap<>();
+    private record LaterWrite(
+            Supplier<byte @Nullable []> value, @Nullable PreparedValue prepared) {}
+
+    private final Map<RowKey, LaterWrite> laterWrites = new HashMap<>();
     private final StoreSnapshot base;
     private final DeltaEvaluator evaluator;
     private final ChangeSink sink;
@@ -46,7 +50,7 @@ final class PreviousValues {
         this.sink = sink;
     }
 
-    /** Decodes {@code commit}, and reads its keys in the snapshot. Several threads may do that at once. */
+    /** Decodes {@code commit}, reads its keys in the snapshot, and prepares the values. Several threads may do that at once. */
     Writes readAhead(CaptureTask.Commit commit) {
         return new Writes(commit.seqno(), Writeset.decode(commit.payload()));
     }
@@ -59,7 +63,7 @@ final class PreviousValues {
         for (int index = 0; index < writes.getCount() && !laterTasks.isEmpty(); index++) {
             var key = new RowKey(writes.getKey(index));
             if (neededKeys == null || neededKeys.contains(key)) {
-                laterWrites.put(key, writes.locateValue(index));
+                laterWrites.put(key, new LaterWrite(writes.locateValue(index), writes.findPreparedValue(index)));
             }
         }
     }
@@ -84,19 +88,34 @@ final class PreviousValues {
         /** By index; null if the value was not read ahead. */
         private final byte[] @Nullable [] baseValues;
 
+        private final @Nullable PreparedValue[] preparedBaseValues;
+        private final @Nullable PreparedValue[] preparedValues;
+
         private Writes(long seqno, Writeset writeset) {
             this.seqno = seqno;
             mutations = writeset.mutations();
             deltas = writeset.deltas();
             annotations = writeset.annotations();
             baseValues = new byte[Math.min(getCount(), MAX_READ_AHEAD_WRITE_COUNT)][];
+            preparedBaseValues = new PreparedValue[baseValues.length];
+            preparedValues = new PreparedValue[baseValues.length];
             long sizeBytes = 0;
             for (int index = 0; index < baseValues.length && sizeBytes < MAX_READ_AHEAD_BYTES; index++) {
                 byte[] key = getKey(index);
-                if (sink.needsPreviousValues(Keys.getKeyspaceId(key))) {
-                    byte[] value = requireNonNullElse(base.get(key, false), ABSENT);
-                    sizeBytes += value.length;
-                    baseValues[index] = sizeBytes < MAX_READ_AHEAD_BYTES ? value : null;
+                int keyspaceId = Keys.getKeyspaceId(key);
+                if (!sink.needsPreviousValues(keyspaceId)) {
+                    continue;
+                }
+                byte[] value = base.get(key, false);
+                sizeBytes += value == null ? 0 : value.length;
+                if (sizeBytes < MAX_READ_AHEAD_BYTES) {
+                    baseValues[index] = requireNonNullElse(value, ABSENT);
+                    preparedBaseValues[index] = value == null ? null : sink.prepareValue(keyspaceId, value);
+                }
+                if (index < mutations.size() && mutations.get(index) instanceof Mutation.Put put) {
+                    sizeBytes += put.length();
+                    preparedValues[index] =
+                            sizeBytes < MAX_READ_AHEAD_BYTES ? sink.prepareValue(keyspaceId, put.copyValue()) : null;
                 }
             }
         }
@@ -125,9 +144,9 @@ final class PreviousValues {
         @SuppressWarnings("ReferenceEquality")
         private Supplier<byte @Nullable []> locatePreviousValue(int index) {
             byte[] key = getKey(index);
-            Supplier<byte @Nullable []> laterWrite = laterWrites.get(new RowKey(key));
+            LaterWrite laterWrite = laterWrites.get(new RowKey(key));
             if (laterWrite != null) {
-                return laterWrite;
+                return laterWrite.value();
             }
             byte[] value = index < baseValues.length ? baseValues[index] : null;
             return () -> value == null ? base.get(key, false) : value == ABSENT ? null : value;
@@ -163,6 +182,20 @@ final class PreviousValues {
         @Override
         public byte @Nullable [] readPreviousValue(int index) {
             return locatePreviousValue(index).get();
+        }
+
+        @Override
+        public @Nullable PreparedValue findPreparedValue(int index) {
+            return index < preparedValues.length ? preparedValues[index] : null;
+        }
+
+        @Override
+        public @Nullable PreparedValue findPreparedPreviousValue(int index) {
+            LaterWrite laterWrite = laterWrites.get(new RowKey(getKey(index)));
+            if (laterWrite != null) {
+                return laterWrite.prepared();
+            }
+            return index < preparedBaseValues.length ? preparedBaseValues[index] : null;
         }
     }
 }

@@ -22,10 +22,18 @@ public final class EventBuffer {
     private static final VarHandle LITTLE_ENDIAN_INT =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private byte[] bytes = new byte[INITIAL_BYTES];
+    private byte[] bytes;
     private int sizeBytes;
     private int eventOffset;
     private long startPosition;
+
+    public EventBuffer() {
+        this(INITIAL_BYTES);
+    }
+
+    public EventBuffer(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
 
     public int getSizeBytes() {
         return sizeBytes;
@@ -106,7 +114,7 @@ public final class EventBuffer {
         }
     }
 
-    void writeBytes(byte[] source) {
+    public void writeBytes(byte[] source) {
         reserveBytes(source.length);
         System.arraycopy(source, 0, bytes, sizeBytes, source.length);
         sizeBytes += source.length;

@@ -42,7 +42,9 @@ public final class TableFormat {
         return isSequence;
     }
 
-    public void writeRow(EventBuffer buffer, @Nullable Object[] row) {
+    /** {@code value} is the stored row. Thread-safe. */
+    public void writeRow(EventBuffer buffer, byte[] value) {
+        @Nullable Object[] row = table.getLayout().decodeRow(value);
         int columnCount = columns.size();
         for (int first = 0; first < columnCount; first += Byte.SIZE) {
             int nullBits = 0;
@@ -52,9 +54,9 @@ public final class TableFormat {
             buffer.writeInteger(nullBits, 1);
         }
         for (int index = 0; index < columnCount; index++) {
-            Object value = row[index];
-            if (value != null) {
-                columns.get(index).valueWriter().accept(buffer, value);
+            Object cell = row[index];
+            if (cell != null) {
+                columns.get(index).valueWriter().accept(buffer, cell);
             }
         }
     }
