@@ -465,9 +465,9 @@ public final class RoutedSession {
     }
 
     private void returnCredit() {
-        int creditBytes = uncreditedBytes;
+        int creditBytes = uncreditedBytes - router.getMemory().getWithheldCreditBytes();
         if (stream != null && creditBytes > 0 && client.getPendingBytes() == 0) {
-            uncreditedBytes = 0;
+            uncreditedBytes -= creditBytes;
             stream.sendFrame(FrameType.CREDIT, body -> body.writeInt(creditBytes));
         }
     }

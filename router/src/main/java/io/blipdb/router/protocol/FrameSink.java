@@ -8,6 +8,9 @@ public interface FrameSink {
     /** The most bytes of the client or of a response in one frame, so that no stream delays the others for long. */
     int MAX_CHUNK_BYTES = 64 * 1024;
 
+    /** The credit with which a stream starts, for the output of all but the last chunk of a response. */
+    int WINDOW_BYTES = 4 * MAX_CHUNK_BYTES;
+
     /** Queues a frame, whose body {@code bodyWriter} appends at once. It does nothing on a closed channel. */
     void sendFrame(FrameType type, int streamId, Consumer<ByteBuf> bodyWriter);
 
