@@ -103,3 +103,28 @@ The run queue already batches there, and a thread that wakes from a timer probab
 
 With five cores per node at about 21,000/s, limited by the client, intervals of 0, 0.7, 1.5 and 3 ms gave the same rate, and the group
 thread took 60, 30, 24 and 18% of a core. The interval stays, since a commit passes through the loop about five times.
+
+## Wake-ups that preempt
+
+On a saturated node, each packet and each task woke the group thread, which displaced an event loop to handle one or two messages. A timer cannot tell whether a core is free, but the kernel can:
+under `SCHED_BATCH` a thread takes an idle core at once, and otherwise waits for the end of the running thread's slice.
+
+The setting changed every 2.2 s within one closed-loop run through routers, four times each. The cost is that of all nodes' group threads and log writers, in µs a transaction.
+
+| Group thread and log writer | Three nodes of 1 core: transactions/s | Cost | Five of 2 cores | Cost | Five of 4 cores, limited by the clients | Cost |
+|---|--:|--:|--:|--:|--:|--:|
+| Unchanged | 4,764 | 146 | 15,982 | 85 | 17,008 | 162 |
+| `SCHED_BATCH` | 5,876 | 77 | 16,179 | 63 | 16,892 | 139 |
+| The same for the group thread alone | 5,724 | 88 | | | | |
+| Paced at 1.5 ms | 5,558 | 68 | | | | |
+| Both | | | 15,275 | 58 | | |
+| Nice -10 | | | 15,212 | 81 | 16,600 (three times) | 249 |
+| `SCHED_BATCH` and nice -10 | | | 15,887 | 64 | 16,167 | 243 |
+
+`SCHED_BATCH` gains most where the rate is too low for much pacing. With two cores, the 22 µs are 3% of a transaction, and the gain in throughput is within the noise of 5%.
+It applies whenever the loop is paced, so a low load and a handover are unchanged. The delay between the nodes was that of loopback.
+
+The guess that these threads need precedence, since they wait for a core twice as long as they run, was wrong: with it they iterate more often. `SCHED_BATCH` for the event loops
+gained nothing. One event loop instead of two on two cores reached 10,219 transactions a second, against 15,454 in the preceding run.
+
+What is left is about 60 µs for an iteration and 8 µs for a transaction on each of three nodes. Its profile is flat: socket calls 20%, TLS 15%, and no part of the protocol above 6%. So the messages were not changed.

@@ -153,3 +153,45 @@ The last row does not separate the huge pages from the faster growth that prefau
 
 `ClassPreloader` is removed. It acts only at the start and in a first blip, where it [measured no gain](first-blip.md). Readiness did not change either: 4.0 / 6.2 / 3.7 s
 without it against 3.9 / 6.1 / 3.6 s. Busy polling had already gone when [locks moved into the log](locks-in-the-log.md).
+
+## Collectors without load barriers, again
+
+Five two-core nodes at saturation through three routers, one run each in this order. The host became faster meanwhile, so the nodes' CPU time is also given relative to that of the
+routers, whose options did not change. All but ZGC had huge pages, compact headers, compressed references and a pretouched heap.
+
+| Collector | Transactions/s | Nodes, µs a transaction | Relative to the routers | Median and longest pause under load, ms | Longest in the whole run |
+|---|--:|--:|--:|--:|--:|
+| ZGC | 8,174 | 1,107 | 2.06 | 6, 33 | 105 |
+| G1 with a young generation of 1 GiB | 9,189 | 1,008 | 1.99 | 41, 370 | 370 |
+| Parallel, the same | 11,304 | 812 | 1.73 | 33, 44 | 341 |
+| ZGC with compact headers | 12,301 | 759 | 1.84 | 7, 24 | 29 |
+| G1 with a pause goal of 20 ms and a tenuring threshold of 1 | 14,307 | 649 | 1.67 | 21, 56 | 76 |
+| Generational Shenandoah | 10,665 | 907 | 2.17 | 6, 19 | 23 |
+
+The better G1 setting saves about 10%, also as one node of a mixed cluster. It is in the commit "Try G1 with a pause goal of 20 ms", and the next commit removes it, because of its tails.
+Beside 200 grouping reports on three two-core nodes, with [admission](admission.md):
+
+| | ZGC | G1 |
+|---|--:|--:|
+| The on-sale's p99, as a multiple of its baseline | 2.7, 2.3 | 21, 16 |
+| Longest pause, ms | 15 | 174 |
+| Elections | 0 | 4 |
+| Sessions that failed over | 125 | 1,084 |
+
+A sequencer is replaced after 25 to 65 ms of silence, so even the ordinary pauses are at the limit. Moving the write buffer off the heap would shorten those, but not the ones above: they copy a statement's
+own hash table, and large transactions, sorts and temporary tables are alike. So it was not built. **ZGC stays.**
+
+The table suggests a gain from compact headers, but as nodes of one cluster they had none: the event loops took 325 and 335 µs with them, against 313, 328 and 319. Huge pages for the code cache had none either.
+
+## What the compiler costs a cold node
+
+A node needs over 30 s of the optimizing compiler, for 2,900 methods with 1 MB of inlined bytecode. The largest 170 take 57% of that, and register allocation 36%. On one core, the compiler
+still had 30% of it after a minute of load.
+
+| Option, on one of three cold one-core nodes | Result |
+|---|---|
+| An ahead-of-time cache with the profiles of three minutes of the routed on-sale | From second 25 to 65, its event loop took 281 µs a transaction against 319 and 334, and routers gave it 41% of the load. The compiler had used 26 s against 30. |
+| `MaxInlineLevel=8`; no loop optimizations | No gain |
+
+The cache is worth about 15% of a node's first minute, during which routers give it little load anyway. JDK 25 stores profiles but no code, and the cache is valid only for one set of jars, so each build would
+need a cluster under load for minutes. It was not adopted. A training run with blips, which might make the trap limits unnecessary, was not tried.

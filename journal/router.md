@@ -104,3 +104,9 @@ Trimming the native heap every 5 s gave a peak of 480 MiB, and 434 without TLS. 
 | A read-only transaction replayed twice, in the probe and in the move, and the second could differ | The probe becomes the stream. |
 | A router that was starved for half a second failed every transaction with a lock | Its locks are taken only for a waiter. |
 | When the sequencer failed, the 150 ms for moving a lock included the election: 3 of 16 holders lost theirs, and one payment of 1,783 ran twice | A routed holder gets 400 ms. The experiment was not repeated on processes. |
+
+## What a statement costs
+
+In a profile at 70,000 statements a second on one thread, 50% of the router is the `send` to the client, which on loopback includes the client's TCP input, 10% the `recv` and 4% `epoll`.
+Those two calls for each statement are the floor for a client that waits for each response. About 10% was Netty's write path, which the router now bypasses as a node does; that was not timed by itself.
+The 380 µs of a transaction's 13 statements with twelve threads, against 150 to 200 with one on another machine, suggest that the rest is wake-ups. A Unix socket for clients and io_uring were not tried.

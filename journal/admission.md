@@ -1,0 +1,61 @@
+# Admission before the first row
+
+## Problem
+
+When 200 reports, 1,000 slow readers or 100 lookups of thousands of keys started together, short transactions stalled for seconds, at times with an election.
+Spread over 5 s, the same clients did no harm. [Slots](heavy-clients.md) bounded long statements only after work that each did without one:
+
+- 1,000 rows on an event loop, because a plan counted as long only after three executions had *finished*;
+- 1,000 or 20,000 rows on a worker, with more carriers than cores;
+- all parsing and planning of a long text, on up to 16 threads.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| A time budget in `RequestQueue`, where requests enter | Not built. A statement does no work there: it waits for a barrier, and hundreds then run in one batch. That queue knows no plan either. |
+| A low operating system priority for long statements | Not built. Virtual threads share their carriers with cache misses, and a thread cannot take its priority back without a privilege. |
+| Slots from the idle time of the process | Not built. At saturation it cannot tell how much of the time short statements would use. |
+| A slot before the first row, unless the plan is known to be short | Adopted. The rules are in `docs/sql-engine.md`. |
+
+Statements of a few thousand rows used to need no slot, so half of the cores would have halved a workload of only those. The count now follows the CPU time of the event loops.
+They have a queue of their own, and the queues take turns: with strict priority either kind could starve the other.
+
+## Measurements
+
+The on-sale through one router, and the heavy clients, already connected, through another. A figure is the p99 of the writes of the 8 s after their start, as a multiple of the
+p99 before. Each case ran twice in one run. The lookups have 2,000 to 8,000 keys, and no two have the same shape.
+
+Three nodes with one core each, 500 transactions a second, baselines of 23 to 33 ms, on a busy machine. Each row adds to those above.
+
+| Change | Slow readers | Lookups | Reports |
+|---|--:|--:|--:|
+| None (one election) | 135, 142 | 137, 118 | 164, 34 |
+| A slot at the first row and for planning; an overrun counts at once | 51, 35 | 2.7, 3.1 | 2.3, 2.0 |
+| A full output buffer counts as an overrun; a refreshed plan keeps its history | 53, 3.9 | | |
+| The slot precedes the whole execution | 36, 3.8 | | |
+
+Three nodes with two cores each on an idle machine, 1,500 a second, baseline 16 ms, with the first version of the change to the router below: 4.1 and 3.3 for slow readers,
+2.4 and 2.0 for lookups, 2.7 and 2.3 for reports, and no election.
+
+## Wrong guesses
+
+- Slow readers never reached the row budget on an event loop, since their output buffer filled first. They left it without a mark on their plan.
+- The first onset of readers stayed slow. The guess was the thread-local state of a thousand new workers, and the last row of the table helped little. A profile then showed the
+  event loops *resuming sessions*. The node that finished the burst first had made the others look faulty, and each wave of moves made its target lag in turn.
+
+## False failovers
+
+| Tolerance added to the router's timeout | Result |
+|---|---|
+| Twice the smallest recent peak round trip among the channels | `IdleSessionMoveTest` failed. Nodes that pause in turn all have high peaks, and those pauses are real faults. |
+| Twice the longest recent time for which all channels waited at once | Adopted. It is zero while any node answers promptly, so a blip is detected as fast as before. |
+
+Most of the 1,000 readers were also closed: each left a window of 256 KiB in a router that allows 85 MiB. The router now withholds three quarters of the credit once an eighth of its memory is in use.
+
+## What remains
+
+Saturated nodes still cause failovers, which cost a replay each: about 1,600 in 110 s among 4,500 connections on five two-core nodes, and 8,500 on three cold one-core nodes. An event loop
+answers a ping only between two batches, so the router cannot tell a long batch from a pause. A sign of life from within the batch would allow a longer timeout for a node that is only busy.
+
+A bulk load on cold one-core nodes still caused up to two elections, and none in three runs on two or four cores. The group thread then waits 30 to 50 ms for its core.
