@@ -110,6 +110,7 @@ final class Connection implements LoginQueue.PendingLogin {
                 timeouts,
                 assembler,
                 inputBudget,
+                inputBudget.getAccount(),
                 authenticator,
                 commandHandler,
                 dispatcher,

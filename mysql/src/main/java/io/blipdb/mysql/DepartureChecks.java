@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,9 +11,13 @@ import java.util.concurrent.CompletableFuture;
  * that request elsewhere. Responses count from 1. Only the event loop uses it.
  */
 final class DepartureChecks {
-    private final NavigableMap<Integer, CompletableFuture<Boolean>> checkByResponseNumber = new TreeMap<>();
+    /** Each request asks for it, so sessions without a check share one that stays in the CPU's cache. */
+    private NavigableMap<Integer, CompletableFuture<Boolean>> checkByResponseNumber = Collections.emptyNavigableMap();
 
     CompletableFuture<Boolean> addCheck(int responseNumber) {
+        if (isEmpty()) {
+            checkByResponseNumber = new TreeMap<>();
+        }
         return checkByResponseNumber.computeIfAbsent(responseNumber, _ -> new CompletableFuture<>());
     }
 
@@ -23,7 +28,7 @@ final class DepartureChecks {
     /** Completes the checks up to and including {@code maxResponseNumber} with {@code hasLeft}. */
     void completeChecks(int maxResponseNumber, boolean hasLeft) {
         Map.Entry<Integer, CompletableFuture<Boolean>> first;
-        while ((first = checkByResponseNumber.firstEntry()) != null && first.getKey() <= maxResponseNumber) {
+        while (!isEmpty() && (first = checkByResponseNumber.firstEntry()) != null && first.getKey() <= maxResponseNumber) {
             checkByResponseNumber.remove(first.getKey());
             first.getValue().complete(hasLeft);
         }

@@ -28,6 +28,11 @@ final class StreamOutput {
         this.streamId = streamId;
     }
 
+    /** Returns the queue only for {@link Transport#listFrequentObjects}. */
+    Object getItems() {
+        return items;
+    }
+
     boolean isEmpty() {
         return items.isEmpty();
     }

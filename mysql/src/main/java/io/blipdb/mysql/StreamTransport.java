@@ -232,7 +232,7 @@ final class StreamTransport implements Transport {
 
     @Override
     public List<Object> listFrequentObjects() {
-        return List.of(this, output, exporter);
+        return List.of(this, output, output.getItems(), exporter, departureChecks);
     }
 
     @Override

@@ -30,6 +30,10 @@ public final class InputBudget {
         }
     }
 
+    public MemoryAccount getAccount() {
+        return account;
+    }
+
     public void releaseAll() {
         account.reset();
     }

@@ -59,9 +59,10 @@ final class DryRunContext extends ExecutionContext implements ResultSink {
         return StatementInputs.UNRECORDED;
     }
 
+    /** Only SKIP LOCKED asks for them. */
     @Override
     public @Nullable LockedRows findLockedRows() {
-        return null;
+        throw new UnpredictableException();
     }
 
     @Override

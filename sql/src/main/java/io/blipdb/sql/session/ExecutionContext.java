@@ -115,7 +115,7 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
         if (planTransaction != null
                 && (latestCatalog.hasTableLocks()
                         || plan.catalogVersion() != latestCatalog.getVersion()
-                        || session.getTableLocks().hasLocks())) {
+                        || (session.holdsSessionLocks() && session.getTableLocks().hasLocks()))) {
             getTableLockWait().checkStatement(plan, planTransaction, latestCatalog);
         }
         for (int index = 0; index < plan.ignoredHints().size(); index++) {
@@ -449,12 +449,12 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
 
     @Override
     public long getAutoIncrementStep() {
-        return state.getVariables().getInteger(SystemVariable.AUTO_INCREMENT_INCREMENT);
+        return state.getVariables().getStatementSettings().autoIncrementStep();
     }
 
     @Override
     public long getAutoIncrementOffset() {
-        return state.getVariables().getInteger(SystemVariable.AUTO_INCREMENT_OFFSET);
+        return state.getVariables().getStatementSettings().autoIncrementOffset();
     }
 
     @Override
@@ -495,7 +495,7 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     @Override
     public Instant getStatementTime() {
         if (statementTime == null) {
-            double fixedSeconds = state.getVariables().getSeconds(SystemVariable.TIMESTAMP);
+            double fixedSeconds = state.getVariables().getStatementSettings().fixedTimeSeconds();
             statementTime = fixedSeconds > 0
                     ? Instant.EPOCH.plus(Math.round(fixedSeconds * MICROS_PER_SECOND), ChronoUnit.MICROS)
                     : Instant.now().truncatedTo(ChronoUnit.MICROS);

@@ -32,9 +32,7 @@ final class PrivilegeLease {
     boolean coversStatement(Plan plan, long startNanos) {
         return !plan.needsLatestCommits()
                 && session.getEngine().getViewLease().coversStatement(startNanos)
-                && !session.getUserLocks().hasLocks()
-                && !session.getTableLocks().hasLocks()
-                && !session.getTableLocks().hasGlobalReadLock();
+                && !session.holdsSessionLocks();
     }
 
     /** Precedes the check of the privileges of a write that has had no read barrier. */

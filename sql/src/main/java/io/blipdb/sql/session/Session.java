@@ -96,6 +96,7 @@ public final class Session implements AutoCloseable {
     private long transactionStartNanos = idleSinceNanos;
     private boolean isMultiStatementsAllowed;
     private boolean listsSequences;
+    private boolean holdsSessionLocks;
     private boolean isClosed;
     private CompletableFuture<?> resetLockRelease = CompletableFuture.allOf();
     private volatile boolean isStatementKilled;
@@ -105,9 +106,9 @@ public final class Session implements AutoCloseable {
         this.id = id;
         this.engine = engine;
         this.client = client;
-        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::abandon, this::onSettingsChanged);
+        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::abandon, this::onLocksChanged);
         tableLocks = new TableLocks(
-                engine.getTableLocks(), engine.getCatalogTransactions(), id, client::abandon, this::onSettingsChanged);
+                engine.getTableLocks(), engine.getCatalogTransactions(), id, client::abandon, this::onLocksChanged);
         logins = new LoginVerifier(this, engine, client);
         preparedStatements =
                 new PreparedStatements(engine, client.getEventLoop(), this::getAccount, this::onSettingsChanged);
@@ -302,6 +303,11 @@ public final class Session implements AutoCloseable {
                     client.isOutputFull() ? client.flushOutput() : CompletableFuture.completedFuture(true);
             writable.thenRun(() -> client.getEventLoop().execute(() -> startStatement(request.createNextRequest())));
         }
+    }
+
+    /** Returns whether the session has a named lock or a table lock, without the cache misses of asking for those. */
+    boolean holdsSessionLocks() {
+        return holdsSessionLocks;
     }
 
     SessionLocks getUserLocks() {
@@ -725,7 +731,7 @@ public final class Session implements AutoCloseable {
         state.setDatabase(database);
         frequentObjects = Stream.of(
                         client.listFrequentObjects(),
-                        List.of(this, migration, recorder, logins, delayedRequestGuard),
+                        List.of(this, migration, migration.getKillHistory(), recorder, logins, delayedRequestGuard, privilegeLease),
                         state.listFrequentObjects())
                 .flatMap(List::stream)
                 .toArray();
@@ -737,6 +743,11 @@ public final class Session implements AutoCloseable {
                 engine.getTransactionManager(),
                 client.getEventLoop(),
                 this::onSettingsChanged);
+    }
+
+    private void onLocksChanged() {
+        holdsSessionLocks = userLocks.hasLocks() || tableLocks.hasLocks() || tableLocks.hasGlobalReadLock();
+        onSettingsChanged();
     }
 
     private void onSettingsChanged() {

@@ -146,7 +146,7 @@ public final class SessionMigration {
     }
 
     public boolean holdsNamedLocks() {
-        return userLocks.hasLocks();
+        return session.holdsSessionLocks() && userLocks.hasLocks();
     }
 
     /** Precedes anything that may fail the session's request because it has moved, and so release its row locks. */

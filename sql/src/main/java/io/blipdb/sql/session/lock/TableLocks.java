@@ -38,6 +38,7 @@ public final class TableLocks {
     public static final QualifiedName ALL_TABLES = new QualifiedName("", "");
 
     private final NamedLockService service;
+    private final Runnable changeListener;
     private final CatalogTransactions catalogs;
     private final SessionLocks rows;
 
@@ -57,6 +58,7 @@ public final class TableLocks {
             Runnable lockLossHandler,
             Runnable changeListener) {
         this.service = service;
+        this.changeListener = changeListener;
         this.catalogs = catalogs;
         rows = new SessionLocks(service, connectionId, lockLossHandler, changeListener);
         globalRow = new SessionLocks(service, connectionId, lockLossHandler, changeListener);
@@ -68,7 +70,7 @@ public final class TableLocks {
      */
     public boolean acquireLocks(List<TableUse> uses, Duration timeout, Consumer<Duration> sleeper) {
         lockedUses = Set.copyOf(uses);
-        hasOnlyLocalLocks = uses.isEmpty();
+        setOnlyLocalLocks(uses.isEmpty());
         if (hasOnlyLocalLocks) {
             return true;
         }
@@ -238,7 +240,7 @@ public final class TableLocks {
 
     /** Releases the locks of LOCK TABLES in the background. */
     public void abandonLocks() {
-        hasOnlyLocalLocks = false;
+        setOnlyLocalLocks(false);
         rows.abandonLocks();
     }
 
@@ -299,6 +301,13 @@ public final class TableLocks {
     public static RestartStatementException createWait() {
         return new RestartStatementException(new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, SessionLocks.choosePollIntervalMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    private void setOnlyLocalLocks(boolean hasLocks) {
+        if (hasOnlyLocalLocks != hasLocks) {
+            hasOnlyLocalLocks = hasLocks;
+            changeListener.run();
+        }
     }
 
     private boolean commitLocksAfterRowLocks(

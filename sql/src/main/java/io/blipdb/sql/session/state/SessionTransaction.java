@@ -189,6 +189,10 @@ public final class SessionTransaction {
         return transaction != null && transaction.getLockOwnership().holdsAcknowledgedLocks();
     }
 
+    NamedSavepoints getSavepoints() {
+        return savepoints;
+    }
+
     long getLockOwnerId() {
         return lockOwnerId;
     }

@@ -14,6 +14,7 @@ import java.time.ZoneId;
  *
  * @param maxExecutionMillis 0 for no limit
  * @param maxJoinSize {@link Long#MAX_VALUE} if {@code sql_big_selects} is on
+ * @param fixedTimeSeconds the value of SET TIMESTAMP, or 0
  */
 public record StatementSettings(
         CharacterSet clientCharacterSet,
@@ -25,7 +26,10 @@ public record StatementSettings(
         long slowStatementNanos,
         long maxExecutionMillis,
         long selectLimit,
-        long maxJoinSize) {
+        long maxJoinSize,
+        long autoIncrementStep,
+        long autoIncrementOffset,
+        double fixedTimeSeconds) {
     private static final double NANOS_PER_SECOND = 1e9;
     private static final Interner<StatementSettings> INTERNER = Interners.newWeakInterner();
 
@@ -45,6 +49,9 @@ public record StatementSettings(
                 variables.getInteger(SystemVariable.SQL_SELECT_LIMIT),
                 variables.isEnabled(SystemVariable.SQL_BIG_SELECTS)
                         ? Long.MAX_VALUE
-                        : variables.getInteger(SystemVariable.MAX_JOIN_SIZE)));
+                        : variables.getInteger(SystemVariable.MAX_JOIN_SIZE),
+                variables.getInteger(SystemVariable.AUTO_INCREMENT_INCREMENT),
+                variables.getInteger(SystemVariable.AUTO_INCREMENT_OFFSET),
+                variables.getSeconds(SystemVariable.TIMESTAMP)));
     }
 }
