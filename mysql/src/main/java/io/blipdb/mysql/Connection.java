@@ -52,7 +52,10 @@ final class Connection implements LoginQueue.PendingLogin {
     private final Consumer<byte[]> commandHandler;
 
     private @Nullable LocalFileReceiver fileReceiver;
-    private QueryBatches.@Nullable Query admittedQuery;
+
+    /** The barrier of the next request, if {@link QueryBatches} has admitted that. */
+    private @Nullable CompletableFuture<@Nullable Void> admittedBarrier;
+
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
     /** The requests that wait in the session's router behind the current one, as far as it has shown them. */
@@ -302,8 +305,9 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     /** Like {@link #receiveFrame}, for a request that has passed the {@link RequestQueue}. */
-    void receiveAdmittedQuery(QueryBatches.Query query) {
-        admittedQuery = query;
+    void receiveAdmittedQuery(QueryBatches.Query query, CompletableFuture<@Nullable Void> barrier) {
+        admittedBarrier = barrier;
+        arrivalNanos = query.arrivalNanos();
         receiveFrame(Unpooled.wrappedBuffer(query.packet()));
     }
 
@@ -406,12 +410,11 @@ final class Connection implements LoginQueue.PendingLogin {
         if (preview.isReadable()) {
             advancePreview();
         }
-        QueryBatches.Query query = admittedQuery;
-        if (query != null) {
-            admittedQuery = null;
-            arrivalNanos = query.arrivalNanos();
+        CompletableFuture<@Nullable Void> barrier = admittedBarrier;
+        if (barrier != null) {
+            admittedBarrier = null;
             transactionRequestCount = 0;
-            dispatcher.dispatchQuery(payload, arrivalNanos, query.barrier());
+            dispatcher.dispatchQuery(payload, arrivalNanos, barrier);
             return;
         }
         if (CommandDispatcher.isSqlCommand(payload)) {

@@ -172,11 +172,11 @@ final class StreamTransport implements Transport {
         }
     }
 
-    void startQuery(QueryBatches.Query query) {
+    void startQuery(QueryBatches.Query query, CompletableFuture<@Nullable Void> barrier) {
         hasBatchedQuery = false;
         if (!isEnded) {
             prepareRequest();
-            connection.receiveAdmittedQuery(query);
+            connection.receiveAdmittedQuery(query, barrier);
         }
     }
 
