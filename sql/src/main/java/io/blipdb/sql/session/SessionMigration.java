@@ -272,7 +272,7 @@ public final class SessionMigration {
         }
         if (expectsRowLocks) {
             expectsRowLocks = false;
-            session.getState().getTransaction().requireLockTakeover();
+            session.getState().getTransaction().getLockOwner().setTakeoverPending(true);
         }
         requestReplay = new RequestReplay(session, decoded.traces());
     }
@@ -351,10 +351,10 @@ public final class SessionMigration {
     /** Names the row locks of a routed session's transactions, so that its next node can take them over. */
     void prepareTransaction(SessionTransaction transaction) {
         if (isRouted) {
-            transaction.setRoutedConnection(session.getId(), moveCount);
-            transaction.setStream(channelId, streamId);
+            transaction.getLockOwner().setRoutedConnection(session.getId(), moveCount);
+            transaction.getLockOwner().setStream(channelId, streamId);
             transaction.setCopy(isCopy);
-            transaction.setAdoptsLocks(moveCount > 0 && !isCopy && !hasResponded);
+            transaction.getLockOwner().setAdoptsLocks(moveCount > 0 && !isCopy && !hasResponded);
         }
     }
 

@@ -43,7 +43,7 @@ public final class SessionState {
 
     /** Returns the objects that each statement reads. */
     public List<Object> listFrequentObjects() {
-        return List.of(this, variables, transaction, transaction.getSavepoints(), userVariables, temporaryTables, diagnostics, previousDiagnostics);
+        return List.of(this, variables, transaction, transaction.getSavepoints(), transaction.getLockOwner(), userVariables, temporaryTables, diagnostics, previousDiagnostics);
     }
 
     public SystemVariables getVariables() {
@@ -143,7 +143,7 @@ public final class SessionState {
                 transaction.findBegunCharacteristics(),
                 transaction.findNextCharacteristics(),
                 transaction.findEndedCharacteristics(),
-                transaction.getLockOwnerId(),
+                transaction.getLockOwner().getOwnerId(),
                 rowCount,
                 foundRowCount,
                 variables.getLastInsertId(),

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * the first statement that touches data, so BEGIN costs no read barrier.
  */
 public final class SessionTransaction {
-    private static final int NEVER_MOVES = -1;
     private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
 
     private final TransactionManager transactionManager;
@@ -35,6 +34,7 @@ public final class SessionTransaction {
     private final SystemVariables variables;
     private final TemporaryTables temporaryTables;
     private final NamedSavepoints savepoints = new NamedSavepoints();
+    private final RoutedLockOwner lockOwner = new RoutedLockOwner();
 
     private @Nullable Transaction transaction;
 
@@ -65,15 +65,6 @@ public final class SessionTransaction {
     private boolean keepsNextCharacteristics;
     private int number;
 
-    /** Each transaction has the next of the connection's {@link LockOwnerIds}. */
-    private long lockOwnerId;
-
-    private int moveCount = NEVER_MOVES;
-    private long channelId;
-    private int streamId;
-    private boolean isTakeoverPending;
-    private boolean isCopy;
-    private boolean adoptsLocks;
     private @Nullable TransactionCharacteristics characteristics;
     private @Nullable TransactionCharacteristics nextCharacteristics;
 
@@ -140,48 +131,28 @@ public final class SessionTransaction {
         }
     }
 
-    /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
-    public void setRoutedConnection(long connectionId, int moveCount) {
-        if (this.moveCount == NEVER_MOVES) {
-            lockOwnerId = LockOwnerIds.createFirstId(connectionId);
-        }
-        this.moveCount = moveCount;
-    }
-
-    /** Names the stream of a router whose fence ends the lock requests of later transactions. */
-    public void setStream(long channelId, int streamId) {
-        this.channelId = channelId;
-        this.streamId = streamId;
+    public RoutedLockOwner getLockOwner() {
+        return lockOwner;
     }
 
     /** A copy runs beside the session that it may replace. It takes no lock, which would take over that one's locks. */
     public void setCopy(boolean isCopy) {
-        if (this.isCopy && !isCopy && transaction != null) {
+        if (lockOwner.isCopy() && !isCopy && transaction != null) {
             transaction.getLockOwnership().setCopy(false);
         }
-        this.isCopy = isCopy;
+        lockOwner.setCopy(isCopy);
     }
 
     /** Takes over the locks of the original of a former copy. With {@code isRequired}, their loss is LOCK_LOST. */
     public CompletableFuture<?> takeOverLocks(boolean isRequired) {
         if (transaction == null) {
-            isTakeoverPending = isRequired;
+            lockOwner.setTakeoverPending(isRequired);
             return COMPLETED;
         }
         CompletableFuture<?> takeover = isRequired
                 ? transaction.getLockOwnership().takeOverLocks()
                 : transaction.getLockOwnership().adoptLocks();
         return takeover == null ? COMPLETED : takeover;
-    }
-
-    /** Makes statements first take over the locks that an earlier attempt has got for a response that was lost. */
-    public void setAdoptsLocks(boolean adoptsLocks) {
-        this.adoptsLocks = adoptsLocks;
-    }
-
-    /** Makes the next statement that touches data take over the locks of an earlier attempt, or fail with LOCK_LOST. */
-    public void requireLockTakeover() {
-        isTakeoverPending = true;
     }
 
     /** Returns whether the client has been granted row locks, which must last until the transaction ends. */
@@ -191,10 +162,6 @@ public final class SessionTransaction {
 
     NamedSavepoints getSavepoints() {
         return savepoints;
-    }
-
-    long getLockOwnerId() {
-        return lockOwnerId;
     }
 
     @Nullable
@@ -217,7 +184,7 @@ public final class SessionTransaction {
         characteristics = status.begunCharacteristics();
         isExplicit = characteristics != null;
         isAborted = status.aborted();
-        lockOwnerId = status.lockOwnerId();
+        lockOwner.setOwnerId(status.lockOwnerId());
         nextCharacteristics = status.nextCharacteristics();
         endedCharacteristics = status.endedCharacteristics();
     }
@@ -341,10 +308,7 @@ public final class SessionTransaction {
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
     public CompletableFuture<?> beginStatement(boolean isQuery) {
         Transaction prepared = prepareTransaction(isQuery);
-        CompletableFuture<?> takeover = isTakeoverPending
-                ? prepared.getLockOwnership().takeOverLocks()
-                : adoptsLocks ? prepared.getLockOwnership().adoptLocks() : null;
-        isTakeoverPending = false;
+        CompletableFuture<?> takeover = lockOwner.startTakeover(prepared.getLockOwnership());
         return takeover == null
                 ? prepared.getStatementControl().beginStatement()
                 : takeover.thenCompose(_ -> prepared.getStatementControl().beginStatement());
@@ -357,7 +321,7 @@ public final class SessionTransaction {
             setLockIdentity(prepared);
         }
         CompletableFuture<?> wait =
-                adoptsLocks && isAutocommitted() ? prepared.getLockOwnership().awaitSingleStatements() : null;
+                lockOwner.adoptsLocks() && isAutocommitted() ? prepared.getLockOwnership().awaitSingleStatements() : null;
         return wait == null
                 ? beginStatement(isQuery)
                 : wait.thenCompose(_ -> prepared.getStatementControl().beginStatement());
@@ -376,9 +340,7 @@ public final class SessionTransaction {
     /** See {@link StatementControl#tryBeginLockingStatement}. */
     public boolean tryBeginLockingStatement() {
         return !isAutocommitted()
-                && !isTakeoverPending
-                && !adoptsLocks
-                && !isCopy
+                && !lockOwner.dependsOnEarlierAttempt()
                 && prepareTransaction(false).getStatementControl().tryBeginLockingStatement();
     }
 
@@ -400,22 +362,14 @@ public final class SessionTransaction {
             if (isQuery && isAutocommitted()) {
                 transaction.getStatementControl().declareSingleQuery();
             } else {
-                transaction.getStatementControl().setUpdateLocksAllowed(!characteristics.readOnly() && !isCopy);
+                transaction.getStatementControl().setUpdateLocksAllowed(!characteristics.readOnly() && !lockOwner.isCopy());
             }
         }
         return transaction;
     }
 
-    /** It allocates a transaction id, which a plain autocommit query does not need. */
     private void setLockIdentity(Transaction target) {
-        if (moveCount == NEVER_MOVES) {
-            return;
-        }
-        if (!isAutocommitted()) {
-            target.getLockOwnership().setLockOwner(lockOwnerId, moveCount);
-            target.getLockOwnership().setCopy(isCopy);
-        }
-        target.getLockOwnership().setLockStream(channelId, streamId);
+        lockOwner.nameTransaction(target.getLockOwnership(), isAutocommitted());
     }
 
     public void confirmSnapshot() {
@@ -455,7 +409,7 @@ public final class SessionTransaction {
         CompletableFuture<@Nullable CommitTag> tag;
         try {
             boolean needsOutcome = committing.hasWrites()
-                    || (moveCount != NEVER_MOVES
+                    || (lockOwner.isRouted()
                             && committing.getLockOwnership().holdsAcknowledgedLocks());
             tag = needsOutcome ? tagSupplier.get() : null;
         } catch (RuntimeException failure) {
@@ -540,19 +494,20 @@ public final class SessionTransaction {
     /** An aborted transaction also releases the locks that it has left on a failed node, under its previous id. */
     public void rollback() {
         if (isAborted) {
-            releaseEarlierAttempt(LockOwnerIds.addToCounter(lockOwnerId, -1));
+            releaseEarlierAttempt(LockOwnerIds.addToCounter(lockOwner.getOwnerId(), -1));
         }
         rollbackForMove();
     }
 
     /** Releases the locks that the transaction has got on an earlier node for a response that was lost. */
     public void releaseEarlierAttempt() {
-        releaseEarlierAttempt(lockOwnerId);
+        releaseEarlierAttempt(lockOwner.getOwnerId());
     }
 
     private void releaseEarlierAttempt(long ownerId) {
-        if (moveCount > 0 && !isCopy && transactionManager.hasEarlierLockHolder(ownerId, moveCount)) {
-            recordRelease(LockOwnerIds.releaseLocks(transactionManager, ownerId, moveCount, eventLoop));
+        CompletableFuture<?> release = lockOwner.releaseEarlierAttempt(ownerId, transactionManager, eventLoop);
+        if (release != null) {
+            recordRelease(release);
         }
     }
 
@@ -624,8 +579,7 @@ public final class SessionTransaction {
 
     private void clearState() {
         number++;
-        lockOwnerId = LockOwnerIds.addToCounter(lockOwnerId, 1);
-        isTakeoverPending = false;
+        lockOwner.endTransaction();
         isAborted = false;
         transaction = null;
         hasSnapshot = false;
