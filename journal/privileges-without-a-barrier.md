@@ -19,7 +19,7 @@ That was 3 of the 7 rounds of a hold, and all but one round of an ORM's reads.
 | Case | Now |
 |---|---|
 | `LOCK TABLES`, `FLUSH TABLES WITH READ LOCK`, changes of views | They wait for the view too. Any statement that has written a view's or an account's record does, so `RENAME TABLE` and `DROP DATABASE` need no rule of their own. |
-| `SKIP LOCKED`, the sources of a write, `IGNORE` | They read the latest commits without locking them, and only the barrier had made the local ones the latest. They keep it. The design had missed these. |
+| `SKIP LOCKED`, the sources of a write, `IGNORE` | They read the latest commits without locking them, and only the barrier had made the local ones the latest. The design had missed these. `SKIP LOCKED` keeps the barrier, and the others get one at validation unless they send a lock request. |
 | A denial | The statement is planned and executed again after a barrier. A follower's account statements, a killed `GRANT` and `read_only = OFF` do not wait for the view. |
 | 1452 and other errors | The validation of a statement without writes has a barrier of its own. |
 | `read_only = ON`, DDL | They rewrite the descriptors, which every commit certifies. |

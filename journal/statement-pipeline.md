@@ -42,3 +42,23 @@ Two single-node clusters ran at the same time on three cores, each with a router
 | After | 230, 223, 232 | 1,762 to 2,040 |
 
 That is 5%. Prepared statements and direct connections are not batched: finding their plan takes the visit that this avoids.
+
+**Requesting the barrier only after the rest of the channel's input lost.** The first query of a read takes a round for itself, so deferring the request looked free. It cut the rounds from 1,950 to 205 a second, and the loop took 258, 242 and 224 µs against 265, 240 and 232.
+But every read waits for one more pass of the loop, and the rate was 3 to 8% lower in all three intervals (1,533, 1,832 and 1,901 against 1,662, 1,897 and 2,001). Between machines the limit of two rounds in flight batches them anyway. It was not measured there.
+The commit is "Request a batch's barrier after the rest of its channel's input".
+
+## Cache misses outside the prefetch
+
+The profiler cannot name them: with the launcher's flags it charges a miss to a nearby cold branch, such as an `Account` constructor that an allocation profile showed never to run. Reading the path found about a dozen for each statement:
+four references to learn that the session has no table lock, six more in a later statement, three lines of the array of variables, and five objects that the prefetch lacked. They are now one flag, the shared settings, and entries of the prefetch.
+
+| Same method, on a busy machine | Before | After |
+|---|---|---|
+| First run, while the compiler was still at work | 271, 257, 269 | 274, 255, 257 |
+| Second run | 284, 276, 283, 285 | 270, 270, 280, 273 |
+
+That is 2 to 3%. A plan was already looked up once for each statement when no barrier intervened, so the pipeline left nothing to remove there.
+
+## What remains
+
+The profile is flat. Execution with the store takes about 32% of a loop, locks and validation 9%, the commit 4%, responses with the export for the router 9%, TLS and the socket 8%, and finding shape and plan 4%. No single site of the session has more than 3%.

@@ -52,10 +52,7 @@ final class Connection implements LoginQueue.PendingLogin {
     private final Consumer<byte[]> commandHandler;
 
     private @Nullable LocalFileReceiver fileReceiver;
-
-    /** The barrier of the next request, if {@link QueryBatches} has admitted that. */
-    private @Nullable CompletableFuture<@Nullable Void> admittedBarrier;
-
+    private QueryBatches.@Nullable Query admittedQuery;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
     /** The requests that wait in the session's router behind the current one, as far as it has shown them. */
@@ -305,9 +302,8 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     /** Like {@link #receiveFrame}, for a request that has passed the {@link RequestQueue}. */
-    void receiveAdmittedQuery(QueryBatches.Query query, CompletableFuture<@Nullable Void> barrier) {
-        admittedBarrier = barrier;
-        arrivalNanos = query.arrivalNanos();
+    void receiveAdmittedQuery(QueryBatches.Query query) {
+        admittedQuery = query;
         receiveFrame(Unpooled.wrappedBuffer(query.packet()));
     }
 
@@ -410,11 +406,12 @@ final class Connection implements LoginQueue.PendingLogin {
         if (preview.isReadable()) {
             advancePreview();
         }
-        CompletableFuture<@Nullable Void> barrier = admittedBarrier;
-        if (barrier != null) {
-            admittedBarrier = null;
+        QueryBatches.Query query = admittedQuery;
+        if (query != null) {
+            admittedQuery = null;
+            arrivalNanos = query.arrivalNanos();
             transactionRequestCount = 0;
-            dispatcher.dispatchQuery(payload, arrivalNanos, barrier);
+            dispatcher.dispatchQuery(payload, arrivalNanos, query.barrier());
             return;
         }
         if (CommandDispatcher.isSqlCommand(payload)) {

@@ -28,7 +28,9 @@ final class DepartureChecks {
     /** Completes the checks up to and including {@code maxResponseNumber} with {@code hasLeft}. */
     void completeChecks(int maxResponseNumber, boolean hasLeft) {
         Map.Entry<Integer, CompletableFuture<Boolean>> first;
-        while (!isEmpty() && (first = checkByResponseNumber.firstEntry()) != null && first.getKey() <= maxResponseNumber) {
+        while (!isEmpty()
+                && (first = checkByResponseNumber.firstEntry()) != null
+                && first.getKey() <= maxResponseNumber) {
             checkByResponseNumber.remove(first.getKey());
             first.getValue().complete(hasLeft);
         }

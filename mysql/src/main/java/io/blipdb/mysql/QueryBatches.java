@@ -16,15 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryBatches {
     /** A request that has not reached its session. */
-    record Query(StreamTransport stream, byte[] packet, long arrivalNanos) {}
+    record Query(StreamTransport stream, byte[] packet, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {}
 
     private static final class Batch {
-        private final List<Query> queries;
         private final CompletableFuture<@Nullable Void> barrier;
+        private final List<Query> queries = new ArrayList<>();
         private boolean hasSeenTick;
 
-        Batch(List<Query> queries, CompletableFuture<@Nullable Void> barrier) {
-            this.queries = queries;
+        Batch(CompletableFuture<@Nullable Void> barrier) {
             this.barrier = barrier;
         }
     }
@@ -33,7 +32,6 @@ final class QueryBatches {
     private final Executor eventLoop;
     private final RequestQueue requestQueue;
     private final Deque<Batch> batches = new ArrayDeque<>();
-    private List<Query> newQueries = new ArrayList<>();
 
     QueryBatches(ChannelService channels, Executor eventLoop, RequestQueue requestQueue) {
         this.channels = channels;
@@ -41,12 +39,23 @@ final class QueryBatches {
         this.requestQueue = requestQueue;
     }
 
-    /** The barrier follows the rest of the channel's input. Otherwise the first query would take a round for itself. */
+    @SuppressWarnings("ReferenceEquality") // Callers share the future of a round that has not started.
     void addQuery(StreamTransport stream, byte[] packet) {
-        if (newQueries.isEmpty()) {
-            eventLoop.execute(this::requestBarrier);
+        CompletableFuture<@Nullable Void> barrier = channels.awaitBarrier(eventLoop);
+        var query = new Query(stream, packet, System.nanoTime(), barrier);
+        Batch last = batches.peekLast();
+        if (last != null && last.barrier == barrier) {
+            last.queries.add(query);
+            return;
         }
-        newQueries.add(new Query(stream, packet, System.nanoTime()));
+        var batch = new Batch(barrier);
+        batch.queries.add(query);
+        batches.add(batch);
+        barrier.whenComplete((_, _) -> {
+            if (batches.remove(batch)) {
+                startQueries(batch);
+            }
+        });
     }
 
     /** After two ticks the queries go on to wait in their sessions, where KILL, timeouts and the process list reach them. */
@@ -57,17 +66,6 @@ final class QueryBatches {
         batches.forEach(batch -> batch.hasSeenTick = true);
     }
 
-    private void requestBarrier() {
-        var batch = new Batch(newQueries, channels.awaitBarrier(eventLoop));
-        newQueries = new ArrayList<>();
-        batches.add(batch);
-        batch.barrier.whenComplete((_, _) -> {
-            if (batches.remove(batch)) {
-                startQueries(batch);
-            }
-        });
-    }
-
     private void startQueries(Batch batch) {
         for (Query query : batch.queries) {
             Prefetcher.loadObject(query.stream());
@@ -75,9 +73,9 @@ final class QueryBatches {
         }
         for (Query query : batch.queries) {
             if (requestQueue.tryStartRequest()) {
-                query.stream().startQuery(query, batch.barrier);
+                query.stream().startQuery(query);
             } else {
-                requestQueue.addRequest(() -> query.stream().startQuery(query, batch.barrier));
+                requestQueue.addRequest(() -> query.stream().startQuery(query));
             }
         }
     }

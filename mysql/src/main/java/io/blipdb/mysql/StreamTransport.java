@@ -172,11 +172,11 @@ final class StreamTransport implements Transport {
         }
     }
 
-    void startQuery(QueryBatches.Query query, CompletableFuture<@Nullable Void> barrier) {
+    void startQuery(QueryBatches.Query query) {
         hasBatchedQuery = false;
         if (!isEnded) {
             prepareRequest();
-            connection.receiveAdmittedQuery(query, barrier);
+            connection.receiveAdmittedQuery(query);
         }
     }
 

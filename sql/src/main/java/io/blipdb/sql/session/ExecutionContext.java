@@ -115,7 +115,8 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
         if (planTransaction != null
                 && (latestCatalog.hasTableLocks()
                         || plan.catalogVersion() != latestCatalog.getVersion()
-                        || (session.holdsSessionLocks() && session.getTableLocks().hasLocks()))) {
+                        || (session.holdsSessionLocks()
+                                && session.getTableLocks().hasLocks()))) {
             getTableLockWait().checkStatement(plan, planTransaction, latestCatalog);
         }
         for (int index = 0; index < plan.ignoredHints().size(); index++) {

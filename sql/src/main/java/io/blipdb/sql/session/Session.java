@@ -731,7 +731,14 @@ public final class Session implements AutoCloseable {
         state.setDatabase(database);
         frequentObjects = Stream.of(
                         client.listFrequentObjects(),
-                        List.of(this, migration, migration.getKillHistory(), recorder, logins, delayedRequestGuard, privilegeLease),
+                        List.of(
+                                this,
+                                migration,
+                                migration.getKillHistory(),
+                                recorder,
+                                logins,
+                                delayedRequestGuard,
+                                privilegeLease),
                         state.listFrequentObjects())
                 .flatMap(List::stream)
                 .toArray();

@@ -22,7 +22,8 @@ class MovingRowLockTest {
     @CsvSource({"false, 3572", "true, 0"})
     void commitThatItsMoveInterruptsKeepsOnlyAReportedLock(boolean isFenced, int expectedError) {
         holder.execute("CREATE TABLE seat (id INT PRIMARY KEY, buyer INT); INSERT INTO seat VALUES (1, NULL)");
-        holder.runSession(session -> session.getState().getTransaction().getLockOwner().setRoutedConnection(session.getId(), 0));
+        holder.runSession(
+                session -> session.getState().getTransaction().getLockOwner().setRoutedConnection(session.getId(), 0));
         holder.execute("BEGIN; UPDATE seat SET buyer = 7 WHERE id = 1");
         holder.runSession(session -> session.getMigration().recordResponse(() -> isFenced));
         var hasStarted = new CompletableFuture<Boolean>();

@@ -100,7 +100,8 @@ public final class RoutedLockOwner {
 
     /** Releases the locks of {@code transactionOwnerId} on an earlier node. Returns null if there are none. */
     @Nullable
-    CompletableFuture<?> releaseEarlierAttempt(long transactionOwnerId, TransactionManager manager, Executor eventLoop) {
+    CompletableFuture<?> releaseEarlierAttempt(
+            long transactionOwnerId, TransactionManager manager, Executor eventLoop) {
         return moveCount > 0 && !isCopy && manager.hasEarlierLockHolder(transactionOwnerId, moveCount)
                 ? LockOwnerIds.releaseLocks(manager, transactionOwnerId, moveCount, eventLoop)
                 : null;

@@ -43,7 +43,16 @@ public final class SessionState {
 
     /** Returns the objects that each statement reads. */
     public List<Object> listFrequentObjects() {
-        return List.of(this, variables, transaction, transaction.getSavepoints(), transaction.getLockOwner(), userVariables, temporaryTables, diagnostics, previousDiagnostics);
+        return List.of(
+                this,
+                variables,
+                transaction,
+                transaction.getSavepoints(),
+                transaction.getLockOwner(),
+                userVariables,
+                temporaryTables,
+                diagnostics,
+                previousDiagnostics);
     }
 
     public SystemVariables getVariables() {

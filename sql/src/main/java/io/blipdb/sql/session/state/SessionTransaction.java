@@ -320,8 +320,9 @@ public final class SessionTransaction {
         if (isAutocommitted()) {
             setLockIdentity(prepared);
         }
-        CompletableFuture<?> wait =
-                lockOwner.adoptsLocks() && isAutocommitted() ? prepared.getLockOwnership().awaitSingleStatements() : null;
+        CompletableFuture<?> wait = lockOwner.adoptsLocks() && isAutocommitted()
+                ? prepared.getLockOwnership().awaitSingleStatements()
+                : null;
         return wait == null
                 ? beginStatement(isQuery)
                 : wait.thenCompose(_ -> prepared.getStatementControl().beginStatement());
@@ -362,7 +363,9 @@ public final class SessionTransaction {
             if (isQuery && isAutocommitted()) {
                 transaction.getStatementControl().declareSingleQuery();
             } else {
-                transaction.getStatementControl().setUpdateLocksAllowed(!characteristics.readOnly() && !lockOwner.isCopy());
+                transaction
+                        .getStatementControl()
+                        .setUpdateLocksAllowed(!characteristics.readOnly() && !lockOwner.isCopy());
             }
         }
         return transaction;
@@ -409,8 +412,7 @@ public final class SessionTransaction {
         CompletableFuture<@Nullable CommitTag> tag;
         try {
             boolean needsOutcome = committing.hasWrites()
-                    || (lockOwner.isRouted()
-                            && committing.getLockOwnership().holdsAcknowledgedLocks());
+                    || (lockOwner.isRouted() && committing.getLockOwnership().holdsAcknowledgedLocks());
             tag = needsOutcome ? tagSupplier.get() : null;
         } catch (RuntimeException failure) {
             tag = CompletableFuture.failedFuture(failure);
