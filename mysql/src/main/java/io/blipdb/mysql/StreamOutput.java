@@ -12,15 +12,13 @@ import java.util.function.Consumer;
  * result or a slow reader delays no other stream.
  */
 final class StreamOutput {
-    private static final int WINDOW_BYTES = 4 * FrameSink.MAX_CHUNK_BYTES;
-
     /** {@code finisher} receives the last {@code maxRemainderBytes} or fewer, once the rest is sent. */
     private record Item(ByteBuf bytes, int maxRemainderBytes, Consumer<ByteBuf> finisher) {}
 
     private final FrameSink sink;
     private final int streamId;
     private final Queue<Item> items = new ArrayDeque<>(1);
-    private long creditBytes = WINDOW_BYTES;
+    private long creditBytes = FrameSink.WINDOW_BYTES;
     private boolean isClosed;
 
     StreamOutput(FrameSink sink, int streamId) {
