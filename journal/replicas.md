@@ -66,4 +66,5 @@ discovery and fences only. Channels are judged within their pool: against idle m
 ## What the tests found
 
 - A learner has no reports from other learners, and took them for replicas at seqno 0, so it kept its whole log. The test of a full copy noticed, because the joiner needed none.
+- A replica that returned from a long outage asked for the view before it had measured its lag, and blocked account statements while it caught up.
 - Seeds 1,000,000,000 to 1,000,000,599 passed at their first run, after three arrays of 64 in the simulator were enlarged.
