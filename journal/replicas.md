@@ -63,6 +63,18 @@ A standby keeps its certificate as a member, because the authority's key may be 
 A pool without a working replica could fall back to the members. Then the failure of a report machine would put the reports on the on-sale, so it does not. Each pool has router cores of its own, with channels to the members for
 discovery and fences only. Channels are judged within their pool: against idle members, a pool that is merely busy would look failed.
 
+## Measurements
+
+Three members shared two to four cores of a busy machine, so these show only that nothing is far off.
+
+| Case | Result |
+|---|---|
+| Members' CPU at 500 transactions/s, three replicas without clients, three alternations of 10 s | 1.34, 1.49 and 1.46 cores with them; 1.48, 1.51 and 1.53 with them paused and evicted. The cost is below the noise. |
+| Lag of a standby behind a proxy that adds 80 ms, at 1,000 transactions/s | Median 106 ms, at most 116 ms |
+| The same during bulk inserts of 44 and 57 MB/s, for 4 s each | At most 125 ms |
+
+The proxy ends each TCP connection, so it does not show the limit of the send buffer. With Linux's default of 4 MB that is at most 50 MB/s at 80 ms; raise `net.ipv4.tcp_wmem` and `tcp_rmem` for more.
+
 ## What the tests found
 
 - A learner has no reports from other learners, and took them for replicas at seqno 0, so it kept its whole log. The test of a full copy noticed, because the joiner needed none.
