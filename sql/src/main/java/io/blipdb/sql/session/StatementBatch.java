@@ -115,6 +115,7 @@ final class StatementBatch {
         } catch (SqlException
                 | TransactionException
                 | RestartStatementException
+                | StackOverflowError
                 | DryRunContext.UnpredictableException _) {
             // The statement's own execution decides its outcome.
             return false;

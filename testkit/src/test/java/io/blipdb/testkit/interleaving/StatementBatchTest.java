@@ -97,6 +97,18 @@ class StatementBatchTest {
     }
 
     @Test
+    void statementThatCannotBePlannedDoesNotFailTheOneBeforeIt() {
+        String nestedValue = "id" + "+id".repeat(10_000);
+
+        int errorNumber = cluster.tryStatement(
+                buyer, "BEGIN; UPDATE seat SET buyer = 7 WHERE id = 1; UPDATE seat SET buyer = " + nestedValue);
+
+        assertThat(errorNumber).isEqualTo(1064);
+        cluster.executeStatement(buyer, "COMMIT");
+        assertThat(query("SELECT buyer FROM seat WHERE id = 1")).containsExactly("7");
+    }
+
+    @Test
     void statementSeesACommitThatPrecededItsLock() {
         cluster.executeScript(buyer, "BEGIN; SELECT * FROM log");
         cluster.executeStatement(other, "UPDATE seat SET buyer = 5 WHERE id = 2");
@@ -111,6 +123,7 @@ class StatementBatchTest {
     @ValueSource(
             strings = {
                 "UPDATE seat SET buyer = (@count := @count + 1) WHERE id = 2",
+                "SELECT * FROM seat WHERE id = 2 FOR UPDATE SKIP LOCKED; UPDATE seat SET buyer = 1 WHERE id = 2",
                 "UPDATE seat SET buyer = NEXTVAL(numbers) WHERE id = 2",
                 "UPDATE seat SET buyer = LAST_INSERT_ID(LAST_INSERT_ID() + 1) WHERE id = 2",
                 "DO GET_LOCK('a', 0); UPDATE seat SET buyer = RELEASE_ALL_LOCKS() WHERE id = 2",
