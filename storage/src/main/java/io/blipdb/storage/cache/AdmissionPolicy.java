@@ -13,13 +13,14 @@ final class AdmissionPolicy {
     /** Later hits on a page do not count, or a few hot pages would cover any number of useless loads. */
     static final int MAX_COUNTED_HITS_PER_PAGE = 24;
 
+    static final int COUNTER_COUNT = 256;
+
     /** A seek searches every sorted run, whereas a point read is filtered. Each page adds one more hit. */
     private static final int SEEK_COST_HITS = 9;
 
     private static final int MAX_ISOLATED_DEFICIT_HITS = 8192;
     private static final int MAX_DEFICIT_HITS = 8 * MAX_ISOLATED_DEFICIT_HITS;
     private static final int SAMPLING_INTERVAL = 16;
-    private static final int COUNTER_COUNT = 256;
 
     /** By the first four bytes of a key, which name an index. */
     private final AtomicIntegerArray deficits = new AtomicIntegerArray(COUNTER_COUNT);
@@ -45,7 +46,7 @@ final class AdmissionPolicy {
         return ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL) == 0;
     }
 
-    private static int getCounterIndex(SearchKey key) {
+    static int getCounterIndex(SearchKey key) {
         return (int) SearchKey.readFragment(key.bytes(), 0) & (COUNTER_COUNT - 1);
     }
 }

@@ -95,6 +95,10 @@ public final class CachedSnapshot {
         return new PageCursor(this, source, getMaxGeneration(hasNextChanges), from, to, reverse, cacheOnly);
     }
 
+    SeekHistory getSeekHistory() {
+        return pages.getSeekHistory();
+    }
+
     @Nullable
     Page findPage(SearchKey key, int maxGeneration) {
         return pages.findPage(key, maxGeneration);

@@ -30,6 +30,7 @@ final class PageCache {
     private final long capacityBytes;
     private final Executor executor;
     private final AdmissionPolicy admissionPolicy = new AdmissionPolicy();
+    private final SeekHistory seekHistory = new SeekHistory();
 
     /** Held by an eviction or an update, which change the index outside this object's monitor while no page is added. */
     private final Object maintenanceLock = new Object();
@@ -51,6 +52,10 @@ final class PageCache {
     PageCache(long capacityBytes, Executor executor) {
         this.capacityBytes = capacityBytes;
         this.executor = executor;
+    }
+
+    SeekHistory getSeekHistory() {
+        return seekHistory;
     }
 
     /** Returns a page of at most {@code maxGeneration} whose range contains {@code key}. */

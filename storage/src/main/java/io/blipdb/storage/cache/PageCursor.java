@@ -27,6 +27,7 @@ final class PageCursor implements StoreCursor {
 
     private @Nullable Page page;
     private @Nullable StoreCursor sourceCursor;
+    private boolean hasFirstSourceRow;
     private int rowIndex;
 
     /** The index after the last row to return from the current page, in the direction of the scan. */
@@ -110,6 +111,29 @@ final class PageCursor implements StoreCursor {
         }
     }
 
+    /** Returns the next page if the cache admits it, and otherwise makes the first step of {@link #sourceCursor}. */
+    private @Nullable Page seekSource() {
+        if (cacheOnly) {
+            snapshot.getSeekHistory().beginSeek(from);
+        }
+        Page loaded = loadPage();
+        if (loaded == null) {
+            sourceCursor = source.scan(from.bytes(), to.bytes(), reverse, cacheOnly);
+            hasFirstSourceRow = sourceCursor.next();
+        }
+        if (cacheOnly) {
+            snapshot.getSeekHistory().recordSuccess(from);
+        }
+        return loaded;
+    }
+
+    private @Nullable Page loadPage() {
+        if (loadCount++ < MAX_LOAD_COUNT) {
+            return reverse ? snapshot.loadPageBefore(from, to, cacheOnly) : snapshot.loadPageForScan(from, cacheOnly);
+        }
+        return reverse || cacheOnly ? null : snapshot.loadPageIntoSpareCapacity(from, loadCount);
+    }
+
     private void enterPage(Page entered) {
         page = entered;
         emptyPageCount += entered.getRowCount() == 0 ? 1 : 0;
@@ -118,14 +142,9 @@ final class PageCursor implements StoreCursor {
     private boolean moveBeyondPage() {
         while (from.isBefore(to)) {
             Page next = snapshot.findPage(from, maxGeneration);
-            if (next == null && loadCount++ < MAX_LOAD_COUNT) {
-                next = snapshot.loadPageForScan(from, cacheOnly);
-            } else if (next == null && !cacheOnly) {
-                next = snapshot.loadPageIntoSpareCapacity(from, loadCount);
-            }
+            next = next == null ? seekSource() : next;
             if (next == null) {
-                sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);
-                return sourceCursor.next();
+                return hasFirstSourceRow;
             }
             enterPage(next);
             rowIndex = next.findCeilingIndex(from.bytes());
@@ -142,12 +161,9 @@ final class PageCursor implements StoreCursor {
     private boolean moveBeforePage() {
         while (from.isBefore(to)) {
             Page previous = snapshot.findPageBefore(to, maxGeneration);
-            if (previous == null && loadCount++ < MAX_LOAD_COUNT) {
-                previous = snapshot.loadPageBefore(from, to, cacheOnly);
-            }
+            previous = previous == null ? seekSource() : previous;
             if (previous == null) {
-                sourceCursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly);
-                return sourceCursor.next();
+                return hasFirstSourceRow;
             }
             enterPage(previous);
             rowIndex = (previous.endsAfter(to) ? previous.findCeilingIndex(to.bytes()) : previous.getRowCount()) - 1;

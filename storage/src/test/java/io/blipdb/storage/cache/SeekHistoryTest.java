@@ -1,0 +1,41 @@
+package io.blipdb.storage.cache;
+
+import static com.google.common.primitives.Ints.toByteArray;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.storage.CacheMissException;
+import io.blipdb.storage.index.SearchKey;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SeekHistoryTest {
+    private static final int SEEK_COUNT = 1000;
+    private static final SearchKey COLD_KEY = SearchKey.of(toByteArray(64));
+    private static final SearchKey OTHER_KEY = SearchKey.of(toByteArray(65));
+
+    private final SeekHistory history = new SeekHistory();
+
+    @Test
+    void indexWhoseSeeksFailIsOnlySampledUntilOneSucceeds() {
+        assertThat(countAttempts(COLD_KEY, false)).isBetween(10L, SEEK_COUNT / 4L);
+        assertThat(countAttempts(OTHER_KEY, true)).isEqualTo(SEEK_COUNT);
+
+        assertThat(countAttempts(COLD_KEY, true)).isGreaterThan(SEEK_COUNT / 2L);
+    }
+
+    private long countAttempts(SearchKey key, boolean succeeds) {
+        return IntStream.range(0, SEEK_COUNT).filter(_ -> trySeek(key, succeeds)).count();
+    }
+
+    private boolean trySeek(SearchKey key, boolean succeeds) {
+        try {
+            history.beginSeek(key);
+        } catch (CacheMissException _) {
+            return false;
+        }
+        if (succeeds) {
+            history.recordSuccess(key);
+        }
+        return true;
+    }
+}
