@@ -30,6 +30,8 @@ Plain. The variant saves only the store's write of one batch, while the quorum r
 Every read path had to know about it, and one that forgot would serve stale data. Checking writesets that are received
 but not yet committed could also save the wait for the commit. That needs a second index fed by the group, and was not built.
 
+At saturation the gain is no larger: [skipping the wait for apply altogether](capacity-roofline.md#the-waits-at-saturation) gives 1 to 2%.
+
 ## No barrier for an autocommit write
 
 An autocommit write paid a barrier and then a commit. If its writeset contains all of its reads, certification proves that none changed

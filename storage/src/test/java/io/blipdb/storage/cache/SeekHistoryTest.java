@@ -24,7 +24,9 @@ class SeekHistoryTest {
     }
 
     private long countAttempts(SearchKey key, boolean succeeds) {
-        return IntStream.range(0, SEEK_COUNT).filter(_ -> trySeek(key, succeeds)).count();
+        return IntStream.range(0, SEEK_COUNT)
+                .filter(_ -> trySeek(key, succeeds))
+                .count();
     }
 
     private boolean trySeek(SearchKey key, boolean succeeds) {
