@@ -51,10 +51,14 @@ final class FallbackSchedule {
         probabilities.clear();
     }
 
-    synchronized void beginStatement() {
+    /** A replay compares the order of a query's rows, so {@code isReplayableQuery} keeps the index that it would choose. */
+    synchronized void beginStatement(boolean isReplayableQuery) {
         ALL_FALLBACKS.forEach(
                 fallback -> probabilities.put(fallback, PROBABILITIES[random.nextInt(PROBABILITIES.length)]));
         exclusions.forEach(probabilities::remove);
+        if (isReplayableQuery) {
+            probabilities.remove(Fallback.RANGE_ALTERNATIVE);
+        }
     }
 
     synchronized boolean isForced(Enum<?> fallback) {

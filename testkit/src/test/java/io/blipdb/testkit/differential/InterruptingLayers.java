@@ -3,7 +3,9 @@ package io.blipdb.testkit.differential;
 import com.google.common.reflect.Reflection;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.StatementControl;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
@@ -99,7 +101,8 @@ record InterruptingLayers(FallbackSchedule schedule) {
                     return Reflection.newProxy(StatementControl.class, this);
                 }
                 case "setLockPolicy" -> {
-                    schedule.beginStatement();
+                    StatementKind kind = ((LockPolicy) arguments[0]).kind();
+                    schedule.beginStatement(kind == StatementKind.QUERY || kind == StatementKind.CONTENDED_QUERY);
                     isRepeatable = true;
                 }
                 case "setKeepsLocksAfterFailedCommit" -> keepsLocks = (Boolean) arguments[0];
