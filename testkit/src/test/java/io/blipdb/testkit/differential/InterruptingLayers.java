@@ -2,8 +2,8 @@ package io.blipdb.testkit.differential;
 
 import com.google.common.reflect.Reflection;
 import io.blipdb.replication.LockMode;
-import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
