@@ -6,7 +6,6 @@ import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
@@ -33,6 +32,9 @@ public final class Lock {
             .thenComparing(Lock::mode, Comparator.reverseOrder())
             .thenComparing(Lock::resource, Comparator.reverseOrder())
             .thenComparing(Lock::flag);
+
+    /** Spreads a CRC, which is linear, over the high bits. */
+    private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
     private static final int OBJECT_OVERHEAD_BYTES = 128;
 
@@ -105,7 +107,7 @@ public final class Lock {
     }
 
     static int hashKey(byte[] key) {
-        return (int) SearchKey.hashPrefix(key, key.length);
+        return Keys.hashKey(key) * HASH_MULTIPLIER;
     }
 
     public Resource resource() {

@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,14 +25,10 @@ final class LockPrefetcher {
         long sum = prefetchHolders();
         KeyLocks keys = table.granted().getKeyLocks();
         for (int index = 0; index < holders.size(); index++) {
-            sum += table.holders().findLatestAttempt(holders.get(index).identity) == null ? 0 : 1;
-        }
-        // A transaction writes most of the keys that it holds, and some whose weak locks it has dropped.
-        for (int index = 0; index < writesets.size(); index++) {
-            List<Access> accesses = writesets.get(index).accesses();
-            for (int accessIndex = Math.min(accesses.size(), MAX_LOCKS_PER_TRANSACTION); accessIndex > 0; ) {
-                Access access = accesses.get(--accessIndex);
-                sum += access.kind().needsLock() ? keys.prefetchBucket(Lock.hashKey(access.key())) : 0;
+            LockHolder holder = holders.get(index);
+            sum += table.holders().findLatestAttempt(holder.identity) == null ? 0 : 1;
+            for (int lockIndex = Math.min(holder.getLockCount(), MAX_LOCKS_PER_TRANSACTION); lockIndex > 0; ) {
+                sum += keys.prefetchBucket(holder.getKeyHash(--lockIndex));
             }
         }
         checksum = sum;

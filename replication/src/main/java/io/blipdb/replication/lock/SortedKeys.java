@@ -1,5 +1,8 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.Keys;
+import java.util.HashSet;
+import java.util.Set;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -12,7 +15,7 @@ final class SortedKeys {
     private static final int MIN_TAIL_LENGTH = 64;
 
     /** A search reads the tail, and a merge all keys. A tail of this many times the root of their count balances the two. */
-    private static final int TAIL_LENGTH_FACTOR = 12;
+    private static final int TAIL_LENGTH_FACTOR = 32;
 
     /** Bounds what the entry of a released key retains. */
     private static final int MAX_KEY_BYTES = 256;
@@ -34,6 +37,10 @@ final class SortedKeys {
 
     private final KeyLocks locks;
     private Entry[] entries = new Entry[MIN_TAIL_LENGTH];
+
+    /** The first word of each key of the tail, so that a search loads few of its entries. */
+    private long[] tailPrefixes = new long[MIN_TAIL_LENGTH];
+
     private int sortedCount;
     private int entryCount;
 
@@ -57,11 +64,23 @@ final class SortedKeys {
                 return true;
             }
         }
-        return Arrays.stream(entries, sortedCount, entryCount)
-                .filter(entry -> entry.compareTo(first) >= 0 && entry.compareTo(last) <= 0)
-                .mapToInt(Entry::keyHash)
-                .distinct()
-                .anyMatch(predicate);
+        // The tail repeats a key for each of its holders.
+        Set<Integer> visitedHashes = new HashSet<>();
+        long minPrefix = readPrefix(first.key);
+        long prefixSpan = (Keys.getKeyspaceId(last.key) == range.keyspaceId() ? readPrefix(last.key) : -1) - minPrefix;
+        for (int index = sortedCount; index < entryCount; index++) {
+            if (Long.compareUnsigned(tailPrefixes[index - sortedCount] - minPrefix, prefixSpan) > 0) {
+                continue;
+            }
+            Entry entry = entries[index];
+            if (entry.compareTo(first) >= 0
+                    && entry.compareTo(last) <= 0
+                    && visitedHashes.add(entry.keyHash)
+                    && predicate.test(entry.keyHash)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** {@code lock} is in the {@link KeyLocks} already. */
@@ -69,6 +88,7 @@ final class SortedKeys {
         if (entryCount == entries.length) {
             mergeTail();
         }
+        tailPrefixes[entryCount - sortedCount] = readPrefix(lock.key());
         entries[entryCount++] = Entry.of(lock.key(), lock.keyHash());
     }
 
@@ -78,6 +98,10 @@ final class SortedKeys {
             mergeTail();
             minLockCount = lockCount / 4;
         }
+    }
+
+    private static long readPrefix(byte[] key) {
+        return SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES);
     }
 
     private void mergeTail() {
@@ -97,6 +121,7 @@ final class SortedKeys {
             }
         }
         sortedCount = entryCount;
+        tailPrefixes = new long[entries.length - sortedCount];
         minLockCount = (sortedCount - MIN_TAIL_LENGTH) / 4;
     }
 }
