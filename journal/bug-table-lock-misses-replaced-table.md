@@ -7,6 +7,7 @@ to a new keyspace. The sale locked its row there, where the statement did not lo
 `LOCK TABLES` had the same gap, and so had `TRUNCATE`, `RENAME TABLE` and, for the global lock, `CREATE TABLE`. Neither the counter nor the isolation level played a part.
 
 **Fix.** The edit checks that the row lock guard holds the keyspaces of the tables in its own catalog, and otherwise the statement tries again.
+`FLUSH` now takes [the global lock](lock-table.md), which covers future keyspaces.
 
 **Test.** `WaitingFlushTest.writerOfATableThatWasReplacedDuringTheWaitDoesNotFail`. All four cases got 1213 before.
 

@@ -1,5 +1,7 @@
 # Locks on single keys in a hash table
 
+[The lock table](lock-table.md) has replaced this structure.
+
 ## Problem
 
 With [locks in the log](locks-in-the-log.md), the lock table was 36% of the serial apply stage on every node. By count, a sale took about 45 cache misses in it: boxed and

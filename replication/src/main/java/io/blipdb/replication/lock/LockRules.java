@@ -73,9 +73,10 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
                 : null;
     }
 
+    /** The granted locks come first, since a waiting table lock would otherwise traverse the queues at every release. */
     boolean isBlocked(QueuedRequest request) {
-        return queues.hasPredecessor(request)
-                || request.awaitedLocks.stream().anyMatch(lock -> granted.hasConflict(lock, request::waitsForGrant));
+        return request.awaitedLocks.stream().anyMatch(lock -> granted.hasConflict(lock, request::waitsForGrant))
+                || queues.hasPredecessor(request);
     }
 
     /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */

@@ -1,10 +1,10 @@
 package io.blipdb.replication.lock;
 
 import io.blipdb.replication.Keys;
-import java.util.HashSet;
-import java.util.Set;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
