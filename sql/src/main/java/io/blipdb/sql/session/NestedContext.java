@@ -116,6 +116,17 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
         }
     }
 
+    /** As in MySQL, a strict statement also refuses the invalid data that IGNORE admits in its functions and triggers. */
+    @Override
+    public boolean isStrict() {
+        return super.isStrict()
+                || (isStrictModeDisabled() && hasStrictInvoker() && (hasSqlMode("STRICT_TRANS_TABLES") || hasSqlMode("STRICT_ALL_TABLES")));
+    }
+
+    private boolean hasStrictInvoker() {
+        return invoker != null && (invoker.isStrict() || (invoker instanceof NestedContext nested && nested.hasStrictInvoker()));
+    }
+
     @Override
     public long getWarningCount() {
         return conditionCount;
