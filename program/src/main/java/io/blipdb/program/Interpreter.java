@@ -269,7 +269,11 @@ public final class Interpreter<S> {
         area.add(condition.copy());
         condition = area.getLast();
         boolean isError = condition.level() == Condition.Level.ERROR;
-        if (isError) { rowCount = -1; } else if (!signal.isResignal()) { rowCount = 0; }
+        if (isError) {
+            rowCount = -1;
+        } else if (!signal.isResignal()) {
+            rowCount = 0;
+        }
         raiseConditions(area, isError ? condition : null, index + 1);
     }
 

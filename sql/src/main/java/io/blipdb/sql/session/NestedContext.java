@@ -120,11 +120,14 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
     @Override
     public boolean isStrict() {
         return super.isStrict()
-                || (isStrictModeDisabled() && hasStrictInvoker() && (hasSqlMode("STRICT_TRANS_TABLES") || hasSqlMode("STRICT_ALL_TABLES")));
+                || (isStrictModeDisabled()
+                        && hasStrictInvoker()
+                        && (hasSqlMode("STRICT_TRANS_TABLES") || hasSqlMode("STRICT_ALL_TABLES")));
     }
 
     private boolean hasStrictInvoker() {
-        return invoker != null && (invoker.isStrict() || (invoker instanceof NestedContext nested && nested.hasStrictInvoker()));
+        return invoker != null
+                && (invoker.isStrict() || (invoker instanceof NestedContext nested && nested.hasStrictInvoker()));
     }
 
     @Override
