@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.sql.testing.TestConnection;
@@ -159,7 +160,8 @@ class ConcurrentWriteTest {
         first.execute("CREATE TABLE journal (note INT); INSERT INTO journal VALUES (0)");
         first.execute("INSERT INTO orders (note) VALUES (0); INSERT INTO notes (note) VALUES (0)");
         long previousCount = getLockRequestCount();
-        first.execute("BEGIN; " + statements);
+        // The statements of one request would share their lock request.
+        Splitter.on("; ").split("BEGIN; " + statements).forEach(first::execute);
 
         assertThat(getLockRequestCount() - previousCount).isEqualTo(expectedRequestCount);
     }
