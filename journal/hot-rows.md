@@ -1,0 +1,69 @@
+# One commit round for a sale of a hot row
+
+## Problem
+
+At a 1 ms round trip, sales that read the event's row ran at 34 to 105 a second, against about 500 on one MySQL server. Up to 70% of the attempts that load the row first got 1213, and they often stopped while one node paused.
+
+## The handoff
+
+A temporary patch logged timestamps in three nodes, once later statements had lost their barrier and inserts their awaited request. Medians of 822 sales of lock, count and insert through a router, in µs, on a busy machine:
+
+| Step | Time |
+|---|--:|
+| `COMMIT` until the next holder's statement restarts | 1,594 |
+| The same from the sequencer; between two other members; to the sequencer | 1,013; 1,575; 2,105 |
+| Executing three statements | 220 |
+| Three client round trips | 474 |
+
+That is one round and the client's statements. The mean of the three directions is two one-way delays and a sync, so no order of the holders is better. **Wrong guess:** that the grant was followed by further waits.
+The other patterns had such waits:
+
+| Cause | Change |
+|---|---|
+| A failed replay counted as a read without a write, and cancelled what its transaction had taught the predictor. A node whose buyers all failed never began to take update locks. | It counts as a write. |
+| The update lock was exclusive, but the write of a parent needs a parent lock: one more request. | The read takes the parent lock. |
+| The `UPDATE` had up to three reasons for a read barrier: its table was bound twice, the test for a sold-out counter, and its plain read at `REPEATABLE READ`. | None of them applies to a row that it holds. |
+| At `REPEATABLE READ` the lock was preemptible, so the write needed a request. | Tentative locks |
+
+The first two together took 64 buyers from 262 errors in 5 s to 63, one for each buyer at the opening, and from 2,364 to 63 in 22 s with three pauses. They were not timed separately.
+The first also explains the stops, by reading the code: an outdated buyer that is granted the row on a paused node cannot move, since its replay differs. With it, no second of three 3 s pauses fell below 0.8 of the rate before them.
+
+## Tentative locks
+
+A write can skip its round only if no other node can take the lock without asking. So `NOWAIT` must either see the row as locked, or wait.
+
+| Option | Verdict |
+|---|---|
+| An ordinary lock | It hides a row that was only read, which is a wrong answer. |
+| Answer at once, and fail the commit after a preemption | Two clients are told that they hold the row. |
+| `NOWAIT` and `SKIP LOCKED` repeat their request until the reader has written, gone on, or been idle for 100 ms | Kept, only for a read that has to queue. They can now wait for a blip of that reader's node. |
+
+Awaited requests fell from two a sale to one. The rate with preemptible locks was 146/s against 206/s, in single runs of different builds on a busy machine.
+
+## The opening
+
+Buyers who queued before a counter was hot were served one per round. They now leave the queue, but only after one of their node has ended without reading the counter. Otherwise sales that do read it would all become
+deltas and then upgrade. A waiter whose earlier read is outdated fails at once. On four busy cores, the first second of 2,500 buyers had 32 sales without that and 1,953 with it, in one run each.
+**It is not solved:** on the idle machine below, the first second had 27, 2 and 3 sales, and the second 10,000 to 21,700. The cause of that first second was not found.
+
+## Result
+
+`blipdb bench hot-event` on an otherwise idle 32-core AMD EPYC: three nodes of 6 cores, a router, a 1 ms round trip, 64 buyers, 3 s each. The builds alternated, and differ in more than these changes.
+The new one's vCPUs waited 58, 18 and 4 s for the host, and those of 0.3.0 2, 5 and 9 s. Every answer was checked.
+
+| Sales/s | 0.3.0 | Now | One MySQL 8.4 | Ratio of medians |
+|---|--:|--:|--:|--:|
+| `LOCK_COUNT_INSERT` | 93 / 102 / 99 | 202 / 206 / 240 | 375 / 422 / 382 | 0.54 |
+| `COUNTER_THEN_RELOAD` | 108 / 105 / 97 | 212 / 232 / 252 | 451 / 516 / 474 | 0.49 |
+| `LOAD_THEN_COUNTER` | 49 / 42 / 66 | 215 / 219 / 258 | 502 / 567 / 553 | 0.40 |
+| The same at `REPEATABLE READ` | 43 / 47 / 62 | 203 / 220 / 250 | The same | 0.40 |
+| `COUNTER_THEN_INSERT` | 3,675 / 3,344 / 3,680 | 5,300 / 7,500 / 7,814 | | |
+| Its first 5 s with 2,500 buyers | 4,330 / 123 / 3,287 | 20,419 / 21,444 / 20,006 | | |
+| `GENERAL_ADMISSION` | 5,583 / 5,314 / 5,568 | 5,098 / 6,003 / 6,064 | | |
+| The same with 256 buyers and no delay | 23,454 / 22,184 / 16,417 | 15,580 / 18,145 / 24,079 | | |
+
+No attempt got 1213 after the first second. The target of 0.5 is missed for three of four patterns: a sale takes 4 to 5 ms there, against 2.3 in the trace, and that difference was not traced.
+Handing the row over before the commit is durable would show data that may be lost; see [the time of one handoff](lock-handoff.md).
+
+[Reservations](counter-reservations.md) cost a counter's sale up to 39%. With a delay between the nodes the rate is back at that of 0.3.0, through the cheaper lock table and the removed barriers. Without one the ranges overlap,
+and the median is 18% lower. The reservation is still awaited. A node could reserve a block of units in advance, but every writer of the row would then wait out that node's blips.
