@@ -13,7 +13,8 @@ Inserts of generated keys now [lock their index entries](bug-write-omits-parent-
 
 ## Closed
 
-Those locks only prevent starvation, so their failure need not fail the transaction. After a deadlock, or a wait of one second for each locking replay so far, the replay runs without the rest of them.
+The locks on plain reads only prevent starvation, so their failure need not fail the transaction. After a deadlock, or a wait of one second for each locking replay so far, the replay takes only its other locks.
+At first it went on without those too. A holder of the parent that its failed insert had checked then rejected each of 1,000 commits, where the deadlock had to be reported; `InterleavingTest` found that.
 The growing wait keeps a transaction from starving behind holders that each stay for longer than a second. Taking only the free locks was rejected: a range with a steady flow of inserts is never free.
 
 The replay's request can still be part of a cycle that another transaction closes, as its shared locks would be in InnoDB at `SERIALIZABLE`.

@@ -52,7 +52,7 @@ final class TransactionStatements implements StatementControl {
     private @Nullable TransactionData data;
 
     private int retryCount;
-    private List<Lock> plannedLocks = List.of();
+    private List<Access> plannedAccesses = List.of();
 
     private boolean localRead;
     private boolean singleQuery;
@@ -86,7 +86,7 @@ final class TransactionStatements implements StatementControl {
         if (retryCount >= FIRST_LOCKING_RETRY) {
             List<Access> lockedAccesses = new ArrayList<>(accesses);
             lockedAccesses.remove(CATALOG_READ);
-            plannedLocks = LockPlanner.planRetryLocks(lockedAccesses);
+            plannedAccesses = lockedAccesses;
         }
     }
 
@@ -103,7 +103,7 @@ final class TransactionStatements implements StatementControl {
     @Override
     public CompletableFuture<@Nullable Void> beginStatement() {
         checkState(!ended, "The transaction has ended");
-        if (singleQuery && data == null && plannedLocks.isEmpty() && !snapshot.isPresent()) {
+        if (singleQuery && data == null && plannedAccesses.isEmpty() && !snapshot.isPresent()) {
             return services.appliedState().isPrimary()
                     ? snapshot.takeOnFirstUse(snapshot.requestBarrier())
                     : createNotPrimaryFuture();
@@ -123,7 +123,7 @@ final class TransactionStatements implements StatementControl {
             return COMPLETED;
         }
         CompletableFuture<@Nullable Void> barrier =
-                plannedLocks.isEmpty() ? snapshot.requestBarrier() : acquirePlannedLocks();
+                plannedAccesses.isEmpty() ? snapshot.requestBarrier() : acquirePlannedLocks();
         return snapshot.isPresent()
                 ? snapshot.advanceAfter(barrier, getData().getTable())
                 : snapshot.takeLatestAfter(barrier);
@@ -146,33 +146,45 @@ final class TransactionStatements implements StatementControl {
     }
 
     /**
-     * The locks of a replay only prevent its starvation, and cover ranges that its statements do not lock. It therefore goes on
-     * without them after a deadlock, or after a wait that grows with each retry.
+     * The locks on a replay's plain reads only prevent its starvation. It goes on without them after a deadlock, or after a wait
+     * that grows with each retry. It still needs the others, since their holders would reject each of its commits.
      */
     private CompletableFuture<@Nullable Void> acquirePlannedLocks() {
-        List<Lock> locks = plannedLocks;
-        plannedLocks = List.of();
-        boolean areOptional = !settings.getPolicy().kind().isSingleStatement();
-        long timeoutNanos = Math.min(
-                settings.getLockWaitTimeoutNanos(),
-                areOptional ? TimeUnit.SECONDS.toNanos(retryCount - FIRST_LOCKING_RETRY + 1L) : Long.MAX_VALUE);
-        CompletableFuture<@Nullable Void> wait = services.locks()
-                .acquireLocks(settings.getLockOwner(), locks, locks, LockPurpose.PROGRESS, timeoutNanos);
-        if (wait != null && areOptional) {
-            wait = wait.exceptionallyCompose(failure -> failure instanceof TransactionException refusal
-                            && (refusal.getReason() == Reason.LOCK_WAIT_TIMEOUT
-                                    || refusal.getReason() == Reason.DEADLOCK)
-                    ? COMPLETED
-                    : CompletableFuture.<@Nullable Void>failedFuture(failure));
+        List<Access> accesses = plannedAccesses;
+        plannedAccesses = List.of();
+        long timeoutNanos = settings.getLockWaitTimeoutNanos();
+        List<Access> requiredAccesses = accesses.stream()
+                .filter(access -> access.kind() != AccessKind.READ && access.kind() != AccessKind.SNAPSHOT_READ)
+                .toList();
+        if (settings.getPolicy().kind().isSingleStatement() || requiredAccesses.size() == accesses.size()) {
+            return snapshot.continueAfter(lockAccesses(accesses, timeoutNanos), snapshot::requestBarrier);
         }
-        return snapshot.continueAfter(wait == null ? COMPLETED : wait, snapshot::requestBarrier);
+        long firstTimeoutNanos =
+                Math.min(timeoutNanos, TimeUnit.SECONDS.toNanos(retryCount - FIRST_LOCKING_RETRY + 1L));
+        CompletableFuture<@Nullable Void> attempt = lockAccesses(accesses, firstTimeoutNanos);
+        return snapshot.continueAfter(attempt.<@Nullable Void>handle((_, _) -> null), () -> {
+            boolean omitsReads = attempt.isCompletedExceptionally()
+                    && attempt.exceptionNow() instanceof TransactionException refusal
+                    && (refusal.getReason() == Reason.LOCK_WAIT_TIMEOUT || refusal.getReason() == Reason.DEADLOCK);
+            return snapshot.continueAfter(
+                    omitsReads ? lockAccesses(requiredAccesses, timeoutNanos) : attempt, snapshot::requestBarrier);
+        });
+    }
+
+    private CompletableFuture<@Nullable Void> lockAccesses(List<Access> accesses, long timeoutNanos) {
+        List<Lock> locks = LockPlanner.planRetryLocks(accesses);
+        CompletableFuture<@Nullable Void> wait = locks.isEmpty()
+                ? null
+                : services.locks()
+                        .acquireLocks(settings.getLockOwner(), locks, locks, LockPurpose.PROGRESS, timeoutNanos);
+        return wait == null ? COMPLETED : wait;
     }
 
     @Override
     public boolean tryBeginLockingStatement() {
         checkState(!ended, "The transaction has ended");
         if (snapshot.isPresent()
-                || !plannedLocks.isEmpty()
+                || !plannedAccesses.isEmpty()
                 || !services.appliedState().isPrimary()) {
             return false;
         }
@@ -183,7 +195,7 @@ final class TransactionStatements implements StatementControl {
     @Override
     public boolean tryBeginSpeculativeStatement() {
         checkState(!ended && !snapshot.isPresent(), "A speculative statement must be the first of its transaction");
-        speculative = plannedLocks.isEmpty()
+        speculative = plannedAccesses.isEmpty()
                 && services.appliedState().isPrimary()
                 && services.committer().hasRecentCommit();
         if (speculative) {
