@@ -66,6 +66,15 @@ The event loops and the group thread take 100 to 120 µs.
 
 `ApplyBenchmark` used to lock ranges, which SQL does not for seats. Their tree made the serial stage 18 to 23 µs in it, so its figures in earlier entries overstate the locks.
 
+## Catch-up
+
+To be current 4 s after an 8 s gap at 30,000 transactions a second, a node must apply 90,000 a second, or 11 µs each. **That is not shown.** `ApplyBenchmark` applies a backlog at 68,000 to 83,000 a second
+on four cores of an overloaded machine, with a serial stage of 9.4 to 9.9 µs.
+
+One of three nodes on those four cores was paused for 182,000 real transactions, with a longer `eviction_timeout`, and resumed after the load had stopped. It was current after 3.3 s, about 0.5 s of them to reconnect,
+and took no full copy (one run). For each transaction its apply thread took 13.1 µs, its group thread 6.4 and its write thread 4.3. So the apply thread binds, near 76,000 a second on that machine. A quiet machine, a
+running load and the binary log were not measured.
+
 ## What was not built or kept
 
 | Design | Why |
