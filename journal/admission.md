@@ -38,6 +38,9 @@ Three nodes with one core each, 500 transactions a second, baselines of 23 to 33
 Three nodes with two cores each on an idle machine, 1,500 a second, baseline 16 ms, with the first version of the change to the router below: 4.1 and 3.3 for slow readers,
 2.4 and 2.0 for lookups, 2.7 and 2.3 for reports, and no election.
 
+A later run of the final code on the same setup, baseline 22 ms, had **17.4** and 2.3 for slow readers, 1.2 when they started over 5 s, 2.2 and 1.3 for reports, and no election. On one core the
+final code had 34 and 3.2. So the target of 3 is missed at a node's first burst of slow readers.
+
 ## Wrong guesses
 
 - Slow readers never reached the row budget on an event loop, since their output buffer filled first. They left it without a mark on their plan.
@@ -49,7 +52,7 @@ Three nodes with two cores each on an idle machine, 1,500 a second, baseline 16 
 | Tolerance added to the router's timeout | Result |
 |---|---|
 | Twice the smallest recent peak round trip among the channels | `IdleSessionMoveTest` failed. Nodes that pause in turn all have high peaks, and those pauses are real faults. |
-| Twice the longest recent time for which all channels waited at once | Adopted. It is zero while any node answers promptly, so a blip is detected as fast as before. |
+| Twice the longest recent time for which all channels waited at once | Adopted. It is near zero while any node answers promptly. It lessened the waves of moves at most, since one-core nodes still had 2,200 moves in a run. |
 
 Most of the 1,000 readers were also closed: each left a window of 256 KiB in a router that allows 85 MiB. The router now withholds three quarters of the credit once an eighth of its memory is in use.
 
