@@ -44,20 +44,22 @@ final class FallbackSchedule {
     private SplittableRandom random = new SplittableRandom(0);
     private Set<Interruption> exclusions = Set.of();
     private boolean hasLastCommitFailed;
+    private boolean forcesIndexOfReplayableQueries;
 
     synchronized void reset(long seed, Set<Interruption> newExclusions) {
         exclusions = newExclusions;
         random = new SplittableRandom(seed);
+        forcesIndexOfReplayableQueries = seed % 2 == 0;
         probabilities.clear();
     }
 
-    /** A replay compares the order of a query's rows, so {@code isReplayableQuery} keeps the index that it would choose. */
+    /** A replay compares the order of a query's rows, so the index of {@code isReplayableQuery} is forced always or never. */
     synchronized void beginStatement(boolean isReplayableQuery) {
         ALL_FALLBACKS.forEach(
                 fallback -> probabilities.put(fallback, PROBABILITIES[random.nextInt(PROBABILITIES.length)]));
         exclusions.forEach(probabilities::remove);
         if (isReplayableQuery) {
-            probabilities.remove(Fallback.RANGE_ALTERNATIVE);
+            probabilities.put(Fallback.RANGE_ALTERNATIVE, forcesIndexOfReplayableQueries ? 1.0 : 0.0);
         }
     }
 
