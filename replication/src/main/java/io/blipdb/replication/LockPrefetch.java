@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the locks of a transaction's next statements with one request. The caller predicts them by a dry run of each statement,
  * and then executes the statements as usual, so a wrong prediction costs only time. The request never waits in a queue, and
- * keeps no lock behind one that it was denied, so the transaction still locks in the order of its statements.
+ * keeps no lock behind one that it was denied, and a statement that needs a further request first releases the locks of the later
+ * ones. So the transaction still waits in the order of its statements.
  */
 public interface LockPrefetch {
     /** Returns a transaction on the latest local snapshot, whose statements need no beginning. The caller closes it. */

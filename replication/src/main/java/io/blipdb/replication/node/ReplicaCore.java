@@ -190,7 +190,7 @@ public final class ReplicaCore {
         return archiveMessenger;
     }
 
-    LockManager getLocks() {
+    public LockManager getLocks() {
         return services.locks();
     }
 

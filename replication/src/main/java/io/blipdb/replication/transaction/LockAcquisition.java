@@ -226,6 +226,10 @@ final class LockAcquisition {
                 : null;
         LockPlan newPlan = LockPlanner.planLocks(pending, policy, plainReads, settings);
         plan = newPlan;
+        PredictedLocks predictedLocks = data.findPredictedLocks();
+        if (predictedLocks != null) {
+            predictedLocks.recordUse(newPlan);
+        }
         optionalInserts = newPlan.optionalInserts();
         acknowledgesReads = newPlan.excludes() && pending.hasReads();
         if (!newPlan.excludes() && !isSingleStatement() && policy.children() != null) {
@@ -404,6 +408,11 @@ final class LockAcquisition {
             List<Lock> locks, List<Lock> keys, List<Lock> releasedLocks, LockPurpose purpose) {
         if (locks.isEmpty()) {
             return null;
+        }
+        PredictedLocks predictedLocks = data.findPredictedLocks();
+        if (predictedLocks != null && !locks.stream().allMatch(settings::isHeld)) {
+            // The request may queue, and the locks of later statements could then close a cycle.
+            predictedLocks.releaseUnusedLocks();
         }
         long timeoutNanos = settings.getLockWaitTimeoutNanos();
         if (settings.getPolicy().kind() == StatementKind.BACKGROUND) {

@@ -3,13 +3,13 @@ package io.blipdb.replication.transaction;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockPrefetch;
 import io.blipdb.replication.Transaction;
-import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockSets;
+import io.blipdb.replication.RowKey;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +30,16 @@ final class PredictedLocks implements LockPrefetch {
     /** For each statement that has added a lock, the size of {@link #locks} before it. */
     private final List<Integer> startIndexes = new ArrayList<>();
 
+    /** The keys that executed statements have planned to lock. An ignored duplicate keeps its lock with only a plain read. */
+    private final Set<RowKey> usedKeys = new HashSet<>();
+
     PredictedLocks(TransactionStatements target, IsolationLevel isolationLevel) {
         this.target = target;
         data = target.getData();
         manager = data.getServices().locks();
         owner = data.getSettings().getLockOwner();
         dryRun = ReplicatedTransaction.beginLocalRead(data.getServices(), isolationLevel);
+        inheritEarlierLocks();
     }
 
     @Override
@@ -63,6 +67,7 @@ final class PredictedLocks implements LockPrefetch {
         if (locks.addAll(newLocks)) {
             startIndexes.add(startIndex);
         }
+        inheritEarlierLocks();
         return true;
     }
 
@@ -75,6 +80,12 @@ final class PredictedLocks implements LockPrefetch {
         List<Lock> request = List.copyOf(locks);
         CompletableFuture<@Nullable Void> answer =
                 manager.requestAvailableLocks(owner, request, request, request.size(), Long.MAX_VALUE);
+        if (answer.isCompletedExceptionally()) {
+            // A refusal, as on a full disk, belongs to the first statement that needs a new lock.
+            locks.clear();
+            return null;
+        }
+        data.setPredictedLocks(this);
         return data.getSnapshot()
                 .continueAfter(data.getStatementLocks().getRestarts().recordBarrier(answer), () -> {
                     releaseLocksBehindDenial(request);
@@ -82,16 +93,24 @@ final class PredictedLocks implements LockPrefetch {
                 });
     }
 
+    void recordUse(LockPlan plan) {
+        for (Lock lock : SharedLists.concat(plan.request(), plan.neededLocks())) {
+            usedKeys.add(new RowKey(lock.key()));
+        }
+    }
+
     /** A statement may rely on a range that covers its own locks, so ranges stay. */
     @Override
     public void releaseUnusedLocks() {
+        data.setPredictedLocks(null);
         if (!target.hasEnded()) {
             manager.releaseUnusedLocks(
                     owner,
                     locks.stream()
-                            .filter(lock -> lock.end() == null && !hasAccess(lock.key()))
+                            .filter(lock -> lock.end() == null && !isUsed(lock))
                             .toList());
         }
+        locks.clear();
     }
 
     /** The denied statement will wait, and with later locks the transaction could then close a cycle. */
@@ -110,10 +129,13 @@ final class PredictedLocks implements LockPrefetch {
         manager.releaseUnusedLocks(owner, releasedLocks);
     }
 
-    private boolean hasAccess(byte[] key) {
-        TransactionTable table = target.getData().getTable();
-        TableEntry entry = table.getEntry(key);
-        return Arrays.stream(AccessKind.values())
-                .anyMatch(kind -> table.findAccessIndex(entry, kind) != TableEntry.NO_ACCESS);
+    private boolean isUsed(Lock lock) {
+        return usedKeys.contains(new RowKey(lock.key())) || data.getTable().needsLock(lock);
+    }
+
+    private void inheritEarlierLocks() {
+        if (data.getSettings().holdsAcknowledgedLocks() || !locks.isEmpty()) {
+            dryRun.getStatements().getData().getStatementLocks().assumeEarlierLocks();
+        }
     }
 }

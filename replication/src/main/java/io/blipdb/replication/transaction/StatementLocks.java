@@ -32,7 +32,7 @@ final class StatementLocks {
     private final StatementRestarts restarts;
 
     /** Whether an earlier statement has locks that exclude. */
-    private final boolean holdsEarlierLocks;
+    private boolean holdsEarlierLocks;
 
     /** Every commit up to this one preceded the statement. */
     private final long startSeqno;
@@ -126,6 +126,11 @@ final class StatementLocks {
      */
     void addDuplicate(TableEntry entry) {
         addWrite(entry, entry.createAccess(holdsEarlierLocks ? AccessKind.SHARED : AccessKind.WRITE, ColumnMask.ALL));
+    }
+
+    /** A dry run holds no locks, but has to predict those of a transaction that does. */
+    void assumeEarlierLocks() {
+        holdsEarlierLocks = true;
     }
 
     void addIndexEntry(byte[] key, boolean isInsert) {

@@ -51,6 +51,9 @@ final class TransactionData {
     private @Nullable ParentLocks parentLocks;
     private @Nullable CounterReservations reservations;
 
+    /** Null unless the transaction may hold locks for statements that it has not executed. */
+    private @Nullable PredictedLocks predictedLocks;
+
     private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
     /** Null unless the current statement has deleted a row. */
@@ -111,6 +114,15 @@ final class TransactionData {
     @Nullable
     CounterQueue findCounterQueue() {
         return reservations == null ? null : reservations.getQueue();
+    }
+
+    @Nullable
+    PredictedLocks findPredictedLocks() {
+        return predictedLocks;
+    }
+
+    void setPredictedLocks(@Nullable PredictedLocks predictedLocks) {
+        this.predictedLocks = predictedLocks;
     }
 
     UpdateLocks getUpdateLocks() {

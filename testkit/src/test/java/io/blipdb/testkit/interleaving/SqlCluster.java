@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.lock.LockManager;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.Client;
@@ -101,6 +102,10 @@ final class SqlCluster implements AutoCloseable {
 
     TransactionManager getTransactionManager(int nodeId) {
         return cluster.getNode(nodeId).getProcess().getTransactionManager();
+    }
+
+    LockManager getLockManager(int nodeId) {
+        return cluster.getNode(nodeId).getProcess().getLocks();
     }
 
     CatalogService getCatalogService(int nodeId) {

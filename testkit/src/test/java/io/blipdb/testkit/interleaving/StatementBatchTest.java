@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements of one request share a lock request, and otherwise behave as if each had come alone. */
@@ -80,6 +81,69 @@ class StatementBatchTest {
         cluster.startStatement(cluster.openConnection(0), "SELECT * FROM d.seat");
 
         assertBatchWaitsAtSeat3(batch);
+    }
+
+    /** The dry run skips an insert with generated keys, and so does not predict its wait. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO ticket VALUES (1, 3) | UPDATE seat SET buyer = 8 WHERE id = 2 | 0
+            INSERT INTO ticket VALUES (1, 3) | INSERT INTO ticket VALUES (2, 3) | 1062
+            INSERT INTO remark (seat_id) VALUES (3) | UPDATE seat SET buyer = 8 WHERE id = 2 | 0
+            """)
+    void statementThatWaitsForAParentHoldsNoPredictedLock(String childInsert, String holderSql, int expectedError) {
+        cluster.executeScript(other, """
+                CREATE TABLE remark (seat_id INT, FOREIGN KEY (seat_id) REFERENCES seat (id));
+                BEGIN; SELECT * FROM seat WHERE id = 3 FOR UPDATE""");
+        cluster.executeScript(buyer, "BEGIN; SELECT id FROM seat WHERE id = 2");
+        CompletableFuture<Response> batch = cluster.startStatement(
+                buyer,
+                "UPDATE seat SET buyer = 7 WHERE id = 1; " + childInsert + "; UPDATE seat SET buyer = 7 WHERE id = 2");
+
+        cluster.executeStatement(other, holderSql);
+
+        assertThat(batch).isNotDone();
+        assertThat(isLocked(1)).isTrue();
+        cluster.executeStatement(other, "COMMIT");
+        assertThat(cluster.awaitResult(batch).errorNumber()).isEqualTo(expectedError);
+        assertThat(isLocked(2)).isEqualTo(expectedError == 0);
+    }
+
+    @Test
+    void deletionThatWaitsForAChildHoldsNoLockOfALaterStatement() {
+        cluster.executeScript(other, """
+                CREATE TABLE remark (id INT PRIMARY KEY, seat_id INT, line INT,
+                  FOREIGN KEY (seat_id) REFERENCES seat (id) ON DELETE CASCADE);
+                INSERT INTO remark VALUES (1, 3, 0); BEGIN; UPDATE remark SET line = 1 WHERE id = 1""");
+        CompletableFuture<Response> batch = cluster.startStatement(
+                buyer, "BEGIN; DELETE FROM seat WHERE id = 3; UPDATE seat SET buyer = 7 WHERE id = 2; COMMIT");
+
+        cluster.executeScript(other, "UPDATE seat SET buyer = 8 WHERE id = 2; COMMIT");
+
+        assertThat(cluster.awaitResult(batch).errorNumber()).isZero();
+        assertThat(query("SELECT buyer FROM seat ORDER BY id")).containsExactly("0", "7", "0");
+    }
+
+    @Test
+    void duplicateOfALaterStatementIsLockedAsShared() {
+        cluster.executeStatement(
+                buyer, "BEGIN; INSERT IGNORE INTO seat VALUES (1, 7); INSERT IGNORE INTO seat VALUES (2, 7)");
+
+        assertThat(cluster.tryStatement(other, "SELECT * FROM seat WHERE id = 2 FOR SHARE NOWAIT"))
+                .isZero();
+        assertThat(isLocked(2)).isTrue();
+    }
+
+    @Test
+    void fullDiskDoesNotFailAStatementThatHoldsItsLocks() {
+        cluster.executeScript(buyer, "BEGIN; SELECT * FROM seat WHERE id = 1 FOR UPDATE");
+        cluster.getLockManager(0).setRefusal("The disk is full");
+
+        int errorNumber = cluster.tryStatement(buyer, """
+                SELECT @id := id FROM seat WHERE id = 1 FOR UPDATE; DELETE FROM seat WHERE id = 2;
+                DELETE FROM seat WHERE id = 3""");
+
+        assertThat(errorNumber).isEqualTo(1114);
+        assertThat(cluster.executeStatement(buyer, "SELECT @id").listKeys()).containsExactly("1");
     }
 
     @Test

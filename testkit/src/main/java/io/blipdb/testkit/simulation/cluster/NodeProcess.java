@@ -12,6 +12,7 @@ import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.transport.TransferPath;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.channel.ChannelService;
+import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.node.ReplicaCore;
 import io.blipdb.replication.node.ReplicaEnvironment;
 import io.blipdb.replication.node.ReplicaOptions;
@@ -73,6 +74,10 @@ public final class NodeProcess {
 
     public ProtocolGroup getGroup() {
         return group;
+    }
+
+    public LockManager getLocks() {
+        return replica.getLocks();
     }
 
     public TransactionManager getTransactionManager() {
