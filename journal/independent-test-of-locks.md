@@ -1,38 +1,45 @@
-# Independent test of the lock changes of 0.4.0
+# Independent test of batches, the privilege lease and weak locks
 
-Three real nodes and a router ran beside release 0.3.0 and MySQL 8.4. The tester had written none of the changes.
+Everything ran on the simulated cluster of three nodes, with direct sessions. The generators were throwaway code.
 
-## Found
+## Batches
 
-| Finding | Evidence | Result |
-|---|---|---|
-| At `READ COMMITTED` two transactions each updated a row, missed the other's update in a locking scan, and both committed. | Four forms of query. MySQL waits or gives 3572, and 0.3.0 fails the second commit. | Fixed, `ReadCommittedGapTest` |
-| A sale or an insert of generated keys that queued behind `LOCK TABLES ... WRITE` or `LOCK=SHARED` got 1213 for the lock that it was then granted. | 305 errors beside 55 table locks, and 144 beside 25 rounds of changes. None afterwards. | Fixed, `TableLockWaiterTest` |
-| A first sale got 1213: it had waited with its increment lock, ran again as an ordinary update, and passed another holder. | 8 in 4,479 transactions; none in 5,487 afterwards | Fixed, `HotCounterTest` |
-| `SKIP LOCKED` omitted free rows, also in 0.3.0: a read that chose a lower row in its second execution kept the first one locked. | Six workers got an empty result beside a row that was free throughout, 243 times for 7,012 jobs, and never on MySQL. A release at the statement's end left 37 for 2,540, and one before the second request none for 4,219. | Fixed, `SkipLockedSnapshotTest` |
-| The holder of an undone sale got 1213 at its commit. | MySQL and 0.3.0 make the other buyer wait. | [Undone](counter-reservations.md) |
-| So did the holder of an undone insert at `SERIALIZABLE`. | The same | [Undone](bug-savepoint-rollback-keeps-insert-locks.md) |
+A generator drew 2 to 4 of 37 statement forms, at each isolation level, and ran them one by one and as one request. The forms use user variables, `LAST_INSERT_ID`, `ROW_COUNT`, `FOUND_ROWS`, warnings, `RAND`, a trigger,
+a stored function, `EXECUTE`, savepoints and foreign keys. It compared the last response, the session's state, the tables, and the answers to 42 `NOWAIT` probes from another node.
+In 843 batches no response, state or row differed, and no lock was missing. 32 held a further lock. After the fixes, 4 of 530 did.
 
-A rejected row now stays certified only if another transaction had it locked. Waiting for that holder, as InnoDB does, was not built: two `DELETE` statements that
-scan each other's rows deadlock in MySQL, and commit in 0.3.0. Certifying all rejected rows would fail queue workers again.
-
-## Held
-
-| Test | Result |
+| Find | Outcome |
 |---|---|
-| 12 buyers with 16 kinds of sale, refund and rollback, at two levels; also through the router during 10 pauses, and with a full lock table | The stock was exact in every run, in over 30,000 transactions. |
-| Random writes and savepoints on 7 keys of three tables at `READ COMMITTED` | 19,446 commits; no orphan or duplicate in 12,670 checks |
-| Sales, `SKIP LOCKED` workers and a row as mutex, beside key changes, resets of `AUTO_INCREMENT`, table locks, `FLUSH` and dumps | 5,467 sales. No row had two holders, no id was repeated, and the dumps were consistent. |
-| A copy that waits for an idle holder, with `KILL`, `KILL QUERY`, and a pause and a crash of its node | The holder committed, and the change ended. Each attempt delayed a writer for 0.8 s. |
+| A new deadlock. The dry run skips an insert with generated keys. If that waited for its parent, it held the locks of the statements behind it. | Fixed for any wrong prediction: a statement that needs a request releases the unused locks first. |
+| A lock that no statement had used stayed if the transaction had read its row before, as an ORM does. | Fixed: a plain read is no use. |
+| `INSERT IGNORE` locked an existing row exclusively, because the dry run took each lock for the transaction's first. | Fixed: it is shared, as without a batch. |
+| On a full disk the refused request failed the first statement with 1114, although that held its locks. | Fixed: the batch goes on without the request. |
+| After error 1452, a `NOWAIT` read of the absent parent's children fails until the transaction ends. | Left. These are the 4 remaining differences. |
 
-## Still 1213, as in 0.3.0
+A wrong guess: `TransactionTable.needsLock` alone does not tell whether a lock is used. An ignored duplicate keeps its lock with only a plain read, and the generator showed the missing locks at once.
 
-- Sales of a hot counter that count their children afterwards: 85 to 109 of about 530 transactions, against 91 to 99. The count differs, so no replay can hide it. MySQL runs them in turn.
-- Two holders that each need the other's units for a second sale: 2 to 16 of about 380, against 19 to 33.
-- Transactions with an undone sale that are replayed twice: 5 of about 2,300.
-- A sale that matched no row, if a refund commits before its transaction writes; and a `SKIP LOCKED` read whose replay at the start of a copy chooses another row.
+A session that had lost a named lock or a table lock in an eviction got 1047 for its batch, although the dry run discards errors (5 cases).
 
-## Changed tests
+## Later statements without a barrier
 
-`InterleavingTest` had lost all scans at `READ COMMITTED`. They are serializable there while no key enters their gaps, and run again in two such sets. `INSERT IGNORE`, the upsert
-and the failing insert depend on an absent key, and rightly stay out. The other changes follow from the changed promises, and keep their strictness.
+A simulated node trusts its lease while it is primary, like one whose clock has missed a pause. In 19 cases a node was paused or cut off until its eviction, with and without a stalled applier. Another node then ran
+`REVOKE`, `DROP USER`, `read_only`, `FLUSH TABLES WITH READ LOCK`, `LOCK TABLES` or `DROP TABLE`, and an open transaction inserted into a table without keys, before or after its node had noticed. No insert committed.
+
+## Weak locks
+
+Six sessions on three nodes inserted children with generated keys, undid them by savepoints, deleted and recreated parents, and deleted the rows that a locking read of a non-unique index had counted.
+Nodes were paused and their appliers stalled at random. 37 seeds with 15,063 commits showed no orphan, no phantom, no missed child and no lost row.
+
+## Not tried
+
+Moves of routed sessions, pipelined requests, `KILL` during a batch, and real processes.
+
+## The changed tests
+
+| Change | Verdict |
+|---|---|
+| "Force no other index on a query that a forced conflict may replay" | The test was wrong: a replay compares the order of rows, and the schedule drew the index anew for it. The replacement was less strict, since no query in a transaction got a forced index. Now half of the tests force it on all such queries, which a replay repeats. No draw was added. |
+| `CurrentPrivilegesTest` | As strict as the changed promise: it also asserts that the change waits for the lagging node. |
+| `SessionMoveFaultTest` | Right. A plain read of a cut-off node no longer needs a quorum. |
+| `ConcurrentWriteTest` | It counts weak and awaited requests together. `StatementRoundsTest` and `WeakLockTest` tell them apart. |
+| `LockConflictKnownIssuesTest`, `UndoneInsertTest` | Stricter: three expected failures became ordinary tests. |

@@ -2,12 +2,12 @@ package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockPrefetch;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockSets;
-import io.blipdb.replication.RowKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
