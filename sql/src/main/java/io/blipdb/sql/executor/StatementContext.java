@@ -104,6 +104,11 @@ public interface StatementContext extends EvaluationContext {
     @Nullable
     Object callStrictly(Supplier<@Nullable Object> action);
 
+    /** Returns whether the statement belongs to a stored program, whose earlier writes the transaction has not locked yet. */
+    default boolean isInProgram() {
+        return false;
+    }
+
     /** Returns whether this execution has run a stored function or trigger, which may have changed any row. */
     default boolean hasRunPrograms() {
         return false;

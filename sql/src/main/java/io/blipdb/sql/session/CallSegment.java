@@ -248,8 +248,12 @@ final class CallSegment {
             if (usesData && needsNewSnapshot(plan)) {
                 return suspend(Continuation.SEGMENT);
             }
+            // MySQL refuses such a write before it starts a transaction.
+            boolean isRefusedWrite = plan != null
+                    && plan.needsWriteAccess()
+                    && transaction.getCharacteristics().readOnly();
             runner.executeRequest(stack, request, plan);
-            if (usesData) {
+            if (usesData && !isRefusedWrite) {
                 dataStatementCount++;
                 hasEndedTransaction |= isAutocommitted && transactionStart == null;
                 if (plan != null && (plan.changesData() || plan.hasLockingRead())) {

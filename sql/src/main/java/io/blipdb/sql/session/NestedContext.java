@@ -64,6 +64,11 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
     }
 
     @Override
+    public boolean isInProgram() {
+        return true;
+    }
+
+    @Override
     public boolean hasRunPrograms() {
         return runner.hasRunPrograms();
     }

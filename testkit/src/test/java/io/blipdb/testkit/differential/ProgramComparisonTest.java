@@ -2,6 +2,7 @@ package io.blipdb.testkit.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -34,9 +35,16 @@ class ProgramComparisonTest {
 
     static List<ProgramScript> readScripts() throws IOException {
         List<ProgramScript> scripts = new ArrayList<>();
-        for (String subject : List.of("language", "triggers", "privileges")) {
+        for (String subject : List.of("language", "triggers", "privileges", "interactions")) {
             scripts.addAll(ProgramScript.readCases("program-" + subject + ".sql"));
         }
+        return scripts;
+    }
+
+    static List<ProgramScript> readKnownIssues() throws IOException {
+        List<ProgramScript> scripts = new ArrayList<>(ProgramScript.readCases("program-known-issues.sql"));
+        // An EXIT handler leaves a block with an open cursor.
+        scripts.add(ProgramGenerator.generateScript(222));
         return scripts;
     }
 
@@ -59,6 +67,13 @@ class ProgramComparisonTest {
         assertThat(compareScript(script).stream().limit(1))
                 .as(() -> script + "\n" + String.join(";\n", script.statements()))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("readKnownIssues")
+    @ExpectedFailure(issue = "program_differs_from_mysql", message = "MySQL: .*BlipDB: ")
+    void cornerCasesBehaveAsInMySql(ProgramScript script) throws Exception {
+        assertThat(compareScript(script)).as(script.name()).isEmpty();
     }
 
     private static List<String> compareScript(ProgramScript script) throws SQLException {

@@ -62,6 +62,40 @@ class SharedScanTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED"})
+    void scanOfAProcedureSeesItsOwnInsertAndNoOther(String level) {
+        cluster.executeStatement(administrator, """
+                CREATE PROCEDURE IF NOT EXISTS d.add_and_find(seat INT) BEGIN
+                    INSERT INTO seats VALUES (seat, 'free', 0);
+                    SELECT id FROM seats WHERE status = 'free' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+                END""");
+        executeAll(_ -> "SET TRANSACTION ISOLATION LEVEL " + level);
+        executeAll(_ -> "BEGIN");
+
+        executeAll(index -> "CALL d.add_and_find(" + (-1 - index) + ")");
+
+        for (int index = 0; index < BUYER_COUNT; index++) {
+            assertThat(buyers.get(index).listLatestKeys()).containsExactly(String.valueOf(-1 - index));
+        }
+    }
+
+    @Test
+    void eachCallOfAFunctionInOneStatementGetsAnotherSeat() {
+        cluster.executeStatement(administrator, """
+                CREATE FUNCTION d.take_seat() RETURNS INT BEGIN
+                    DECLARE seat INT;
+                    SELECT id INTO seat FROM seats WHERE status = 'free' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+                    UPDATE seats SET status = 'sold' WHERE id = seat;
+                    RETURN seat;
+                END""");
+        executeAll(_ -> "BEGIN");
+
+        List<Response> seats = executeAll(_ -> "SELECT d.take_seat() UNION ALL SELECT d.take_seat()");
+
+        assertThat(listIds(seats)).hasSize(2 * BUYER_COUNT).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED"})
     void buyersGetTheLowestSeatsAndCanSellThem(String level) {
         executeAll(_ -> "SET TRANSACTION ISOLATION LEVEL " + level);
         executeAll(_ -> "BEGIN");

@@ -40,6 +40,11 @@ final class SimulatedConnection implements Client {
         return session;
     }
 
+    /** Returns the first value of each row of the latest result set, which may be that of a CALL. */
+    List<String> listLatestKeys() {
+        return rows.stream().map(List::getFirst).toList();
+    }
+
     boolean isKilled() {
         return isKilled;
     }

@@ -40,7 +40,8 @@ public record BatchReservation(
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         long rowCount = limit == null ? Long.MAX_VALUE : limit.evaluateEnd(frame, context);
         try (RowReservation reservation = context.getTransaction().beginReservation(rowCount, table.lockMode())) {
-            List<Object> sharedRows = scanInputs == null
+            // A shared scan would miss the program's own writes, or show them to other transactions.
+            List<Object> sharedRows = scanInputs == null || context.isInProgram()
                     ? null
                     : reservation.shareScan(
                             scanInputs.createKey(Equivalence.identity().wrap(this), context), scanInputs.keyspaceId());
