@@ -26,6 +26,7 @@ import io.blipdb.sql.type.codec.CellSelection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class ProcedureCall extends ForwardingClient {
     private boolean isInterrupted;
     private boolean hasCommitted;
 
+    /** The account's MAX_STATEMENT_TIME, which covers the whole call, or 0. */
+    private long timeoutMillis;
+
     /** Takes over {@code request}, whose first statement has left the call at {@code position}. */
     ProcedureCall(
             Session session,
@@ -73,6 +77,16 @@ final class ProcedureCall extends ForwardingClient {
     /** Ends the call with error 1317 before its next statement. */
     void interrupt() {
         isInterrupted = true;
+    }
+
+    /** Makes the call end with error 3024 {@code newTimeoutMillis} after its start, and returns the remaining milliseconds. */
+    long limitDuration(long newTimeoutMillis) {
+        timeoutMillis = newTimeoutMillis;
+        return getRemainingMillis();
+    }
+
+    private long getRemainingMillis() {
+        return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.getStartNanos());
     }
 
     void releaseMemory() {
@@ -218,7 +232,9 @@ final class ProcedureCall extends ForwardingClient {
             if (session.isClosed()) {
                 return;
             }
-            if (isInterrupted) {
+            if (timeoutMillis > 0 && getRemainingMillis() <= 0) {
+                failCall(new SqlException(ErrorCode.QUERY_TIMEOUT));
+            } else if (isInterrupted) {
                 failCall(new SqlException(ErrorCode.QUERY_INTERRUPTED));
             } else {
                 starter.run();

@@ -26,9 +26,9 @@ final class StatementExecution {
     private @Nullable ConflictReplay replay;
     private boolean isOnWorker;
 
-    /** Whether the client was told that the statement failed, while its worker was blocked. */
     private @Nullable StatementLimiter limiter;
 
+    /** Whether the client was told that the statement failed, while its worker was blocked. */
     private boolean isAborted;
 
     StatementExecution(Session session, StatementRequest request) {

@@ -37,6 +37,10 @@ final class StatementLimiter {
     /** Returns the shorter of the account's timeout and {@code sessionMillis}, where 0 is none. */
     long limitTimeoutMillis(long sessionMillis) {
         long accountMillis = limits.timeoutMillis();
+        ProcedureCall call = session.findCall();
+        if (call != null && accountMillis > 0) {
+            accountMillis = Math.max(1, call.limitDuration(accountMillis));
+        }
         return accountMillis == 0 || sessionMillis == 0
                 ? Math.max(accountMillis, sessionMillis)
                 : Math.min(accountMillis, sessionMillis);

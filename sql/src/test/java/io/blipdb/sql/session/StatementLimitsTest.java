@@ -49,6 +49,24 @@ class StatementLimitsTest {
     }
 
     @Test
+    void timeoutCoversAWholeCallAndNoHandlerExtendsIt() {
+        root.execute("""
+                CREATE PROCEDURE poll() BEGIN
+                  DECLARE attempt INT DEFAULT 0;
+                  DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END;
+                  WHILE attempt < 100 DO
+                    DO SLEEP(0.02);
+                    SET attempt = attempt + 1;
+                  END WHILE;
+                  UPDATE seats SET buyer = 7;
+                END""");
+        root.execute("ALTER USER app WITH MAX_STATEMENT_TIME 0.5");
+
+        assertThat(connectApp().getErrorNumber("CALL poll()")).isEqualTo(3024);
+        assertThat(root.query("SELECT buyer FROM seats")).containsExactly("0", "0");
+    }
+
+    @Test
     void eachLimitIsShownAndKeptUntilItIsSetAgain() {
         String query = "SELECT max_statement_time, max_concurrent_statements FROM mysql.user WHERE user = 'app'";
         root.execute("ALTER USER app WITH MAX_STATEMENT_TIME 1.5000001 MAX_CONCURRENT_STATEMENTS 3");
