@@ -2,6 +2,7 @@ package io.blipdb.group.format;
 
 import io.blipdb.group.Learner;
 import io.blipdb.group.LearnerIdentity;
+import io.blipdb.group.LearnerRole;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,6 +32,13 @@ public record LearnerRoster(List<Learner> learners, List<LearnerIdentity> revoca
     public boolean isRevoked(LearnerIdentity identity) {
         return revocations.stream()
                 .anyMatch(revoked -> revoked.id() == identity.id() && revoked.generation() >= identity.generation());
+    }
+
+    /** Returns whether {@code identity} is not registered yet, and has the id of a removed replica. */
+    public boolean succeedsReplica(LearnerIdentity identity) {
+        return !isRegistered(identity)
+                && revocations.stream()
+                        .anyMatch(revoked -> revoked.id() == identity.id() && revoked.role() == LearnerRole.REPLICA);
     }
 
     /** Adds {@code learner}, or updates its addresses, zone and pool. */

@@ -46,7 +46,8 @@ public final class LearnerPlanner {
             if (report != null
                     && !report.learner()
                             .equals(next.roster().findLearner(report.learner().getId()))
-                    && next.findLearnerConflict(peer.getIdentity()) == null) {
+                    && next.findLearnerConflict(peer.getIdentity()) == null
+                    && !(next.roster().succeedsReplica(peer.getIdentity()) && peer.mayOverlapPredecessor())) {
                 next = next.withRoster(next.roster().withLearner(report.learner()));
             }
         }

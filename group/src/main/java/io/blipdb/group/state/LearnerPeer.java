@@ -67,11 +67,19 @@ public final class LearnerPeer {
         link = newLink;
     }
 
-    /** Returns whether another process than that of {@code candidate} still runs under this identity. */
+    /** Returns whether another process than that of {@code candidate} may still run, or serve, under this identity. */
     public boolean isDuplicate(Report candidate) {
         return report != null
                 && report.processId() != candidate.processId()
-                && !isSilentFor(timeouts.contactNanos() / 2);
+                && !isSilentFor(
+                        report.sessionId() == Session.NONE
+                                ? timeouts.contactNanos() / 2
+                                : timeouts.getReplicaLeaseNanos());
+    }
+
+    /** Returns whether a removed replica with the same id may still serve. It was removed before this object was created. */
+    public boolean mayOverlapPredecessor() {
+        return !clock.hasElapsed(createdNanos, timeouts.getReplicaLeaseNanos());
     }
 
     /** Records {@code next}, which echoes a digest from {@code echoNanos}, unless a later report has overtaken it. */

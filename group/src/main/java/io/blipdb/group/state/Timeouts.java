@@ -20,4 +20,12 @@ public record Timeouts(
                 Math.max(evictionNanos / 25, handoverNanos),
                 evictionNanos);
     }
+
+    /**
+     * Returns how long a replica may go on serving unnoticed: it checks privileges in its own catalog until its last barrier
+     * is half of the eviction timeout old.
+     */
+    public long getReplicaLeaseNanos() {
+        return evictionNanos / 2 + contactNanos;
+    }
 }

@@ -185,6 +185,37 @@ class SimulatedReplicaTest {
         }
     }
 
+    /** To the members, a killed process looks like one that is cut off and still checks privileges in its own catalog. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorWaitsUntilTheLastBarrierOfItsPredecessorHasExpired(boolean isRemoved) {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode replica = test.addLearners(LearnerRole.REPLICA, 1).getFirst();
+            View view = test.getStatus().view();
+            replica.kill();
+            if (isRemoved) {
+                CompletableFuture<Void> removal = test.getFollowers()
+                        .getFirst()
+                        .getProcess()
+                        .getGroup()
+                        .removeLearner(test.cluster.getLearner(replica).getName());
+                test.simulation.awaitCondition("the replica is removed", removal::isDone);
+                test.cluster.replaceLearner(replica);
+            }
+            test.cluster.startNode(replica);
+            test.runForMillis(5000);
+
+            assertThat(replica.isPrimary()).isFalse();
+            if (isRemoved) {
+                assertThat(test.getStatus().learners()).isEmpty();
+            } else {
+                assertThat(test.getStatus().view()).isEqualTo(view);
+            }
+            test.awaitLearners(List.of(replica));
+            test.verifyRecovery();
+        }
+    }
+
     @Test
     void idOfARegisteredReplicaIsRefusedToAnother() {
         try (var test = new ScriptedCluster(3)) {
