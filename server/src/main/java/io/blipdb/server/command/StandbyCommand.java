@@ -7,10 +7,7 @@ import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.Promotion;
 import io.blipdb.server.node.StandbyPromotion;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,31 +29,34 @@ public final class StandbyCommand {
                                     "State that the old members are stopped, and stay so. Without it, only show where the log ends.")
                     boolean isConfirmed,
             @Option(
-                            names = "--without",
+                            names = "--standbys",
+                            required = true,
+                            split = ",",
                             paramLabel = "NAME",
-                            description = "A standby that is lost. Name the same ones on every standby.")
-                    @Nullable
-                    List<String> excludedNames)
+                            description = "All standbys that are not lost. Name the same ones on every standby.")
+                    List<String> standbyNames)
             throws IOException {
         NodeConfig config = configOption.readConfig();
         String name = config.local().name();
+        checkArgument(standbyNames.contains(name), "--standbys is %s, but must include %s", standbyNames, name);
         StandbyPromotion.State state = StandbyPromotion.inspectStandby(config);
-        List<Learner> standbys = new ArrayList<>(state.standbys());
-        for (String excludedName : Objects.<List<String>>requireNonNullElse(excludedNames, List.of())) {
-            checkArgument(
-                    standbys.removeIf(standby -> standby.getName().equals(excludedName)),
-                    "--without names '%s', but the log of %s lists the standbys %s",
-                    excludedName,
-                    name,
-                    listNames(state.standbys()));
-        }
+        // A lagging standby's log may lack the others, so it would form a cluster of its own from the shortest log.
         checkArgument(
-                listNames(standbys).contains(name),
-                "%s has not caught up with its own addition, or is excluded; promote the others with --without %s",
+                listNames(state.standbys()).containsAll(standbyNames),
+                "nothing was changed, because --standbys is %s, but the log of %s ends at seqno %s and lists only %s; correct the names, or, if that log is behind, promote the others without %s",
+                standbyNames,
                 name,
+                state.lastSeqno(),
+                listNames(state.standbys()),
                 name);
+        List<Learner> standbys = state.standbys().stream()
+                .filter(standby -> standbyNames.contains(standby.getName()))
+                .toList();
         System.out.printf(
                 "The log of %s ends at seqno %d of cluster %x.%n", name, state.lastSeqno(), state.clusterId());
+        listNames(state.standbys()).stream()
+                .filter(other -> !standbyNames.contains(other))
+                .forEach(other -> System.out.printf("Commits that only the standby %s has will be lost.%n", other));
         if (!isConfirmed) {
             System.out.println(
                     "Nothing was changed. A region that is only cut off keeps selling, so stop its members, and then repeat with --confirm-primary-stopped.");

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StandbyPromotionTest {
     private static final String COUNT_QUERY = "SELECT COUNT(*) FROM shop.bookings";
+    private static final String STANDBY_NAMES = "standby1,standby2";
 
     @Test
     void standbysArePromotedWithTheLongestLogAndTheOldMachineReturnsAsAStandby(@TempDir Path directory)
@@ -36,15 +37,17 @@ class StandbyPromotionTest {
             executeSql(member, "CREATE USER app IDENTIFIED BY 'secret'");
             waitForStandby(ahead, member);
             assertThatThrownBy(() -> executeSql(ahead, COUNT_QUERY)).hasFieldOrPropertyWithValue("errorCode", 1047);
-            assertThat(promote(1, ahead)).contains("in use by a running node");
+            assertThat(promote(1, ahead, STANDBY_NAMES)).contains("in use by a running node");
             ahead.kill();
-            assertThat(promote(1, ahead)).contains("[node1] are running and have a quorum");
+            assertThat(promote(1, ahead, STANDBY_NAMES)).contains("[node1] are running and have a quorum");
 
             member.kill();
-            assertThat(runBlipDb(1, "standby", "promote", formatConfigOption(behind)))
+            assertThat(runBlipDb(1, "standby", "promote", formatConfigOption(behind), "--standbys", STANDBY_NAMES))
                     .contains("The log of standby1 ends at seqno", "Nothing was changed");
-            promote(0, behind);
-            promote(0, ahead);
+            // As if standby3 had been added after the end of this log.
+            assertThat(promote(1, behind, STANDBY_NAMES + ",standby3")).contains("promote the others without standby1");
+            promote(0, behind, STANDBY_NAMES);
+            promote(0, ahead, STANDBY_NAMES);
         }
         // The old member must stay stopped.
         Directories.deleteRecursively(directory.resolve("node1"));
@@ -63,7 +66,7 @@ class StandbyPromotionTest {
             executeSql(member, "INSERT INTO shop.bookings VALUES (3)");
             waitForStandby(returned, member);
             promoted.stop();
-            promote(0, returned);
+            promote(0, returned, "node1");
         }
         Directories.deleteRecursively(directory.resolve("standby1"));
         Directories.deleteRecursively(directory.resolve("standby2"));
@@ -90,8 +93,8 @@ class StandbyPromotionTest {
                                 state.node().name().equals(standby.getName()) && state.appliedSeqno() >= seqno));
     }
 
-    private static String promote(int expectedExitCode, LocalNode standby) throws Exception {
+    private static String promote(int expectedExitCode, LocalNode standby, String standbyNames) throws Exception {
         return runBlipDb(
-                expectedExitCode, "standby", "promote", formatConfigOption(standby), "--confirm-primary-stopped");
+                expectedExitCode, "standby", "promote", formatConfigOption(standby), "--standbys", standbyNames, "--confirm-primary-stopped");
     }
 }

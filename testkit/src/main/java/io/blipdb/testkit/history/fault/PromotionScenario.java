@@ -39,9 +39,10 @@ public record PromotionScenario(CheckedCluster cluster, Consumer<String> log) {
         int acknowledgedCount = acknowledged.join();
 
         cluster.killNodes(standbys);
+        List<String> names = standbys.stream().map(nodeIndex -> cluster.getNode(nodeIndex).getName()).toList();
         List<LocalNode> members = new ArrayList<>();
         for (int nodeIndex : standbys) {
-            members.add(promoteStandby(nodeIndex));
+            members.add(promoteStandby(nodeIndex, names));
         }
         for (LocalNode member : members) {
             member.awaitReady(LocalCluster.READY_TIMEOUT);
@@ -57,7 +58,7 @@ public record PromotionScenario(CheckedCluster cluster, Consumer<String> log) {
         return connections;
     }
 
-    private LocalNode promoteStandby(int nodeIndex) throws IOException {
+    private LocalNode promoteStandby(int nodeIndex, List<String> standbyNames) throws IOException {
         Path file = cluster.getNode(nodeIndex).getConfig().file();
         List<String> prefix = cluster.getHosts().getCommandPrefix(nodeIndex);
         SystemCommands.runCommand(Stream.concat(
@@ -68,6 +69,7 @@ public record PromotionScenario(CheckedCluster cluster, Consumer<String> log) {
                                 "promote",
                                 "--config",
                                 file,
+                                "--standbys=" + String.join(",", standbyNames),
                                 "--confirm-primary-stopped"))
                 .toArray());
         var member = new LocalNode(ConfigReader.readConfig(file));
