@@ -152,7 +152,8 @@ class ReplicaPoolTest {
         Files.writeString(file, Files.readString(file).replace("\n[[standby]]", "\n[[replica]]"));
         assertThat(runBlipDb(1, "node", "start", "--config", file))
                 .contains("OU=standby-64-", "but the configuration needs");
-        assertThat(runBlipDb(1, "standby", "promote", "--config", file, "--standbys=standby1")).contains("only a standby can be promoted");
+        assertThat(runBlipDb(1, "standby", "promote", "--config", file, "--standbys=standby1"))
+                .contains("only a standby can be promoted");
     }
 
     @Test

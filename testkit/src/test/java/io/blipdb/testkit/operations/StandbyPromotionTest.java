@@ -95,6 +95,12 @@ class StandbyPromotionTest {
 
     private static String promote(int expectedExitCode, LocalNode standby, String standbyNames) throws Exception {
         return runBlipDb(
-                expectedExitCode, "standby", "promote", formatConfigOption(standby), "--standbys", standbyNames, "--confirm-primary-stopped");
+                expectedExitCode,
+                "standby",
+                "promote",
+                formatConfigOption(standby),
+                "--standbys",
+                standbyNames,
+                "--confirm-primary-stopped");
     }
 }

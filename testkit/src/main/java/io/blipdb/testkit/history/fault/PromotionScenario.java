@@ -39,7 +39,9 @@ public record PromotionScenario(CheckedCluster cluster, Consumer<String> log) {
         int acknowledgedCount = acknowledged.join();
 
         cluster.killNodes(standbys);
-        List<String> names = standbys.stream().map(nodeIndex -> cluster.getNode(nodeIndex).getName()).toList();
+        List<String> names = standbys.stream()
+                .map(nodeIndex -> cluster.getNode(nodeIndex).getName())
+                .toList();
         List<LocalNode> members = new ArrayList<>();
         for (int nodeIndex : standbys) {
             members.add(promoteStandby(nodeIndex, names));
