@@ -18,6 +18,7 @@ In 843 batches no response, state or row differed, and no lock was missing. 32 h
 
 A wrong guess: `TransactionTable.needsLock` alone does not tell whether a lock is used. An ignored duplicate keeps its lock with only a plain read, and the generator showed the missing locks at once.
 
+`KILL QUERY` at 40 offsets into a batch, half of them with a stalled applier, interrupted 38. None left a lock or a write.
 A session that had lost a named lock or a table lock in an eviction got 1047 for its batch, although the dry run discards errors (5 cases).
 
 ## Later statements without a barrier
@@ -32,7 +33,7 @@ Nodes were paused and their appliers stalled at random. 37 seeds with 15,063 com
 
 ## Not tried
 
-Moves of routed sessions, pipelined requests, `KILL` during a batch, and real processes.
+Moves of routed sessions, pipelined requests, and real processes.
 
 ## The changed tests
 
