@@ -1,5 +1,6 @@
 package io.blipdb.testkit.interleaving;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +87,25 @@ class DefinitionLockTest {
         cluster.executeStatement(other, "INSERT INTO shop.sale () VALUES ()");
         assertThat(queryValues(other, "SELECT COUNT(*) FROM shop.sale HAVING MAX(id) = LAST_INSERT_ID()"))
                 .containsExactly("7");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "auto_increment_reset_passes_silent_node", message = "the error of COMMIT")
+    void autoIncrementResetSkipsTheIdOfATransactionOnASilentNode() {
+        String insert = "INSERT INTO shop.sale () VALUES ()";
+        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY); " + insert);
+        cluster.executeScript(holder, "BEGIN; SELECT * FROM shop.seat FOR UPDATE");
+        cluster.executeStatement(holder, insert);
+        Runnable heal = cluster.isolateNode(0);
+
+        CompletableFuture<Response> reset = other.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 1");
+        cluster.runInRealTime(reset::isDone, Duration.ofSeconds(5));
+        if (reset.isDone()) {
+            cluster.executeStatement(other, insert);
+        }
+        heal.run();
+
+        assertThat(cluster.tryStatement(holder, "COMMIT")).as("the error of COMMIT").isZero();
     }
 
     @Test

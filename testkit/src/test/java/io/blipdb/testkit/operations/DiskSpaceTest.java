@@ -1,5 +1,8 @@
 package io.blipdb.testkit.operations;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.time.Duration;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.waitForLogMessage;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -80,12 +83,30 @@ class DiskSpaceTest {
     }
 
     @Test
-    void nodesRestartOnExhaustedVolumesAndServeReadsAndDeletions() throws Exception {
-        cluster.kill();
-        for (LocalNode node : cluster.getNodes()) {
-            assertThatThrownBy(() -> SystemCommands.runCommand("fallocate", "--length", "2G", getFillerFile(node)))
-                    .hasMessageContaining("No space");
+    @ExpectedFailure(issue = "exhausted_volumes_exclude_lagging_node", message = "node1 is not ready")
+    void laggingNodeCatchesUpFromExhaustedVolumes() throws Exception {
+        LocalNode laggingNode = cluster.getNode("node1");
+        laggingNode.kill();
+        executeSql(cluster.getNode("node3"), "INSERT INTO shop.bookings VALUES (5)");
+        killNodesAndExhaustVolumes();
+        for (LocalNode node : cluster.getNodes().reversed()) {
+            node.start();
+            if (node.getName().equals("node2")) {
+                node.awaitReady(LocalCluster.READY_TIMEOUT);
+                waitUntil("the node reports a full cluster", () -> readHeadroomBytes(node) == 0);
+            }
         }
+
+        assertThatCode(() -> laggingNode.awaitReady(Duration.ofSeconds(20))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void nodesRestartOnExhaustedVolumesAndServeReadsAndDeletions() throws Exception {
+        // The previous test covers a node that lacks a commit.
+        for (LocalNode node : cluster.getNodes()) {
+            assertThat(executeSql(node, "SELECT id FROM shop.posters")).isEmpty();
+        }
+        killNodesAndExhaustVolumes();
 
         cluster.start();
 
@@ -115,6 +136,14 @@ class DiskSpaceTest {
         Files.delete(getFillerFile(cluster.getNode("node3")));
         waitUntil("writes resume", () -> readHeadroomBytes(node) > 0);
         executeSql(node, "INSERT INTO shop.bookings VALUES (5)");
+    }
+
+    private void killNodesAndExhaustVolumes() throws IOException {
+        cluster.kill();
+        for (LocalNode node : cluster.getNodes()) {
+            assertThatThrownBy(() -> SystemCommands.runCommand("fallocate", "--length", "2G", getFillerFile(node)))
+                    .hasMessageContaining("No space");
+        }
     }
 
     private void fillClusterThrough(LocalNode node) throws SQLException {
