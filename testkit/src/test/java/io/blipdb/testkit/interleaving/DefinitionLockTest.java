@@ -1,10 +1,10 @@
 package io.blipdb.testkit.interleaving;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +105,9 @@ class DefinitionLockTest {
         }
         heal.run();
 
-        assertThat(cluster.tryStatement(holder, "COMMIT")).as("the error of COMMIT").isZero();
+        assertThat(cluster.tryStatement(holder, "COMMIT"))
+                .as("the error of COMMIT")
+                .isZero();
     }
 
     @Test
