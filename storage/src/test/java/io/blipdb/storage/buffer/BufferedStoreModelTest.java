@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreCursor;
@@ -49,6 +50,7 @@ class BufferedStoreModelTest {
     private int keyCount;
     private int flushInterval;
     private boolean hasPurges;
+    private boolean hasPreparedWrites;
 
     @ParameterizedTest(name = "{0} keys, {1} bytes of heap, a flush every {2} writes, on disk: {3}")
     @CsvSource({
@@ -82,6 +84,15 @@ class BufferedStoreModelTest {
         everySnapshotAgreesWithTheModel(3000, 10_000_000, 150, /* onDisk= */ false);
     }
 
+    /** A prepared write replaces the newest buffer, while readers record gaps and drains replace or evict pages. */
+    @ParameterizedTest(name = "{0} bytes of heap, on disk: {1}")
+    @CsvSource({"100000, false", "10000000, true"})
+    void scansAcrossPurgesAndPreparedWritesAgreeWithTheModel(long heapBytes, boolean onDisk) throws Exception {
+        hasPurges = true;
+        hasPreparedWrites = true;
+        everySnapshotAgreesWithTheModel(3000, heapBytes, 150, onDisk);
+    }
+
     private void runClient(Store store, Random random) {
         List<SnapshotPair> snapshots = new ArrayList<>();
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -107,7 +118,14 @@ class BufferedStoreModelTest {
                 : Stream.generate(() -> createMutation(random))
                         .limit(random.nextInt(30))
                         .toList();
-        store.write(batch);
+        if (hasPreparedWrites && random.nextInt(flushInterval) == 0) {
+            PreparedWrite write = ((BufferedStore) store).prepareWrite();
+            write.addMutations(batch);
+            store.flush(new RecoveryPoint(++seqno, new byte[1]));
+            write.apply();
+        } else {
+            store.write(batch);
+        }
         model.write(batch);
         var pair = new SnapshotPair(store.createSnapshot(), model.createSnapshot());
         if (random.nextInt(flushInterval) == 0) {
