@@ -16,7 +16,10 @@ public interface ChangeSink {
     }
 
     /** What the sink has derived from one value in advance. */
-    interface PreparedValue {}
+    interface PreparedValue {
+        /** Returns the heap that it retains, which may far exceed the size of the value. */
+        int getSizeBytes();
+    }
 
     /** Returns the catalog key that exists while the sink needs commits. Each write of it restarts the sink. */
     byte[] getSwitchKey();

@@ -23,4 +23,9 @@ record RowImage(TableFormat format, byte[] bytes) implements ChangeSink.Prepared
             return null;
         }
     }
+
+    @Override
+    public int getSizeBytes() {
+        return bytes.length;
+    }
 }

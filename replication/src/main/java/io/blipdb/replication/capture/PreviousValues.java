@@ -30,7 +30,7 @@ final class PreviousValues {
     /** Of a larger commit, only the keys that a later one writes are retained, which bounds the heap. */
     private static final int MAX_RETAINED_WRITE_COUNT = 10_000;
 
-    /** Bounds the heap of the values that are read ahead for one commit. */
+    /** Bounds the heap of the values that are read ahead for one commit, and separately that of its prepared values. */
     private static final int MAX_READ_AHEAD_BYTES = 16 << 10;
 
     private static final int MAX_READ_AHEAD_WRITE_COUNT = 256;
@@ -90,6 +90,7 @@ final class PreviousValues {
 
         private final @Nullable PreparedValue[] preparedBaseValues;
         private final @Nullable PreparedValue[] preparedValues;
+        private long preparedBytes;
 
         private Writes(long seqno, Writeset writeset) {
             this.seqno = seqno;
@@ -110,14 +111,21 @@ final class PreviousValues {
                 sizeBytes += value == null ? 0 : value.length;
                 if (sizeBytes < MAX_READ_AHEAD_BYTES) {
                     baseValues[index] = requireNonNullElse(value, ABSENT);
-                    preparedBaseValues[index] = value == null ? null : sink.prepareValue(keyspaceId, value);
+                    preparedBaseValues[index] = value == null ? null : prepareValue(keyspaceId, value);
                 }
                 if (index < mutations.size() && mutations.get(index) instanceof Mutation.Put put) {
                     sizeBytes += put.length();
                     preparedValues[index] =
-                            sizeBytes < MAX_READ_AHEAD_BYTES ? sink.prepareValue(keyspaceId, put.copyValue()) : null;
+                            sizeBytes < MAX_READ_AHEAD_BYTES ? prepareValue(keyspaceId, put.copyValue()) : null;
                 }
             }
+        }
+
+        /** Returns null once the prepared values of this commit reach their limit. */
+        private @Nullable PreparedValue prepareValue(int keyspaceId, byte[] value) {
+            PreparedValue prepared = preparedBytes < MAX_READ_AHEAD_BYTES ? sink.prepareValue(keyspaceId, value) : null;
+            preparedBytes += prepared == null ? 0 : prepared.getSizeBytes();
+            return preparedBytes < MAX_READ_AHEAD_BYTES ? prepared : null;
         }
 
         /** Results beyond the limit, which cluster version 4 rejects, are computed at each use. */
