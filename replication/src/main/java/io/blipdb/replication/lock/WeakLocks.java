@@ -13,7 +13,8 @@ final class WeakLocks {
     /** A larger write awaits its locks, which costs little beside its execution. */
     private static final long MAX_WEIGHT_BYTES = 256 << 10;
 
-    private static final long NOT_REQUESTED = 0;
+    /** Not 0, the request id of the commands that nobody awaits, which are answered too. */
+    private static final long NOT_REQUESTED = -1;
 
     /** The locks of one statement, and the latest request for them. */
     private static final class Batch {
