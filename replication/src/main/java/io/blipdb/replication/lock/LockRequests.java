@@ -240,7 +240,7 @@ final class LockRequests {
             case LockEvent.Undecided refusal -> {
                 Wait wait = owner.wait;
                 if (wait != null && wait.requestId == refusal.requestId()) {
-                    repeatRequest(owner);
+                    repeatUndecidedRequest(owner, wait);
                 }
             }
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
@@ -310,10 +310,7 @@ final class LockRequests {
                 hasQueuedOwner = true;
                 wait.remainingNanos -= nowNanos - lastTickNanos;
                 if (wait.remainingNanos <= 0) {
-                    failWait(
-                            owner,
-                            new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded"),
-                            completions);
+                    failWait(owner, createTimeoutException(), completions);
                 } else if (wait.restartCondition.getAsBoolean()) {
                     failWait(
                             owner, new RestartStatementException(CompletableFuture.completedFuture(null)), completions);
@@ -364,6 +361,19 @@ final class LockRequests {
     private void repeatRequest(LockOwner owner) {
         Wait wait = owner.wait;
         if (wait != null) {
+            sendAwaitedRequest(owner, wait);
+        }
+    }
+
+    /** The request is in no queue, so {@link #expireWaits} does not end it. */
+    private void repeatUndecidedRequest(LockOwner owner, Wait wait) {
+        long nowNanos = ticker.read();
+        if (wait.undecidedNanos == null) {
+            wait.undecidedNanos = nowNanos;
+        }
+        if (nowNanos - wait.undecidedNanos > owner.waitTimeoutNanos) {
+            answerRequest(owner, wait.requestId, createTimeoutException());
+        } else {
             sendAwaitedRequest(owner, wait);
         }
     }
@@ -434,6 +444,10 @@ final class LockRequests {
             owner.wait = null;
             completions.addCompletion(wait.waiter, failure);
         }
+    }
+
+    private static TransactionException createTimeoutException() {
+        return new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded");
     }
 
     private static TransactionException createLockLostException(@Nullable Lock lock) {

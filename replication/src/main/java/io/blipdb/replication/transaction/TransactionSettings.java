@@ -34,7 +34,7 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
     void setPolicy(LockPolicy policy) {
         this.policy = policy;
         if (lockOwner != null) {
-            lockOwner.setSingleStatement(policy.kind().isSingleStatement());
+            applyPolicy(lockOwner);
         }
     }
 
@@ -50,7 +50,7 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
     LockOwner getLockOwner() {
         if (lockOwner == null) {
             lockOwner = new LockOwner(services.transactionIds().getAsLong(), executor);
-            lockOwner.setSingleStatement(policy.kind().isSingleStatement());
+            applyPolicy(lockOwner);
         }
         return lockOwner;
     }
@@ -130,5 +130,10 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
     @Override
     public CompletableFuture<@Nullable Void> replaceLockKeyspaces(Map<Integer, Integer> newIdsByOldId) {
         return services.locks().replaceKeyspaces(getLockOwner(), newIdsByOldId);
+    }
+
+    private void applyPolicy(LockOwner owner) {
+        owner.setSingleStatement(policy.kind().isSingleStatement());
+        owner.setWaitTimeout(getLockWaitTimeoutNanos());
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,7 +30,7 @@ class HotRowTest {
     private static final Duration RELEASE_TIME = Duration.ofMillis(20);
 
     @AutoClose
-    private final SqlCluster cluster = new SqlCluster(1);
+    private final SqlCluster cluster = new SqlCluster(1, UnaryOperator.identity(), Duration.ofSeconds(4));
 
     private final SimulatedConnection other = cluster.openConnection(0);
     private final List<SimulatedConnection> buyers = IntStream.range(0, BUYER_COUNT)
@@ -181,6 +182,111 @@ class HotRowTest {
         cluster.runUntil(wait::isDone, RELEASE_TIME);
 
         assertThat(cluster.tryStatement(other, TRY_LOCK)).isEqualTo(expectedError);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
+    void waitForTheReaderOfASilentNodeEndsAtTheLockWaitTimeout(String lockOption) {
+        cluster.executeStatement(other, "SET innodb_lock_wait_timeout = 1");
+        beginReaderWithTentativeLock();
+        Runnable resume = cluster.pauseNode(1);
+        cluster.executeStatement(other, "BEGIN");
+
+        CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + lockOption);
+        cluster.runUntil(lock::isDone, Duration.ofSeconds(3));
+
+        resume.run();
+        assertThat(lock).isCompletedWithValueMatching(response -> response.errorNumber() == 1205);
+        assertThat(cluster.executeStatement(other, TRY_LOCK + lockOption).listKeys())
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TRY_LOCK, TRY_LOCK + "NOWAIT", TRY_LOCK + "SKIP LOCKED", DECREMENT})
+    void readerThatHasLockedTheRowFailsAfterItsEviction(String sql) {
+        SimulatedConnection reader = beginReaderWithTentativeLock();
+        cluster.executeStatement(reader, sql);
+        cluster.runUntil(() -> false, Duration.ofMillis(200));
+        assertThat(cluster.tryStatement(other, TRY_LOCK + "NOWAIT")).isEqualTo(Response.LOCK_NOT_AVAILABLE);
+        Runnable resume = cluster.pauseUntilEvicted(1);
+        cluster.executeScript(other, "BEGIN; " + TRY_LOCK + "NOWAIT; COMMIT");
+        resume.run();
+        cluster.runUntil(() -> false, Duration.ofSeconds(5));
+
+        // A transaction with writes may also be told that its node has left the primary component.
+        assertThat(cluster.tryStatement(reader, "COMMIT")).isIn(Response.CONFLICT, 1047);
+        assertRemaining(10000 - 3 * BUYER_COUNT);
+    }
+
+    /** The reader's node answers without a round, and the others cannot learn of that. */
+    @ParameterizedTest
+    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
+    void writeOfAReaderOnAnIsolatedNodeExcludes(String lockOption) {
+        SimulatedConnection reader = beginReaderWithTentativeLock();
+        Runnable repair = cluster.isolateNode(1);
+        CompletableFuture<Response> write = reader.submitStatement(DECREMENT);
+        cluster.executeStatement(other, "BEGIN");
+        CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + lockOption);
+        cluster.runUntil(lock::isDone, Duration.ofSeconds(1));
+
+        repair.run();
+
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(lock).rows()).isEmpty();
+        cluster.executeStatement(reader, "COMMIT");
+        assertRemaining(10000 - 3 * BUYER_COUNT - 1);
+    }
+
+    @Test
+    void killQueryEndsTheWaitForTheReaderOfASilentNode() {
+        SimulatedConnection killer = cluster.openConnection(0);
+        List<String> connectionIds =
+                cluster.executeStatement(other, "SELECT CONNECTION_ID()").listKeys();
+        beginReaderWithTentativeLock();
+        Runnable resume = cluster.pauseNode(1);
+        cluster.executeStatement(other, "BEGIN");
+        CompletableFuture<Response> lock = cluster.startStatement(other, TRY_LOCK + "SKIP LOCKED");
+
+        cluster.executeStatement(killer, "KILL QUERY " + connectionIds.getFirst());
+        cluster.runUntil(lock::isDone, Duration.ofSeconds(1));
+
+        resume.run();
+        assertThat(lock).isCompletedWithValueMatching(response -> response.errorNumber() == 1317);
+        assertThat(cluster.tryStatement(killer, TRY_LOCK + "NOWAIT")).isZero();
+    }
+
+    /** The lock expires after 100 ms. The reader writes an absolute value, so only one of the two sales may commit. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 99, 100, 105, 110, 120})
+    void writeAtTheExpiryOfTheLockLosesNoUpdate(int delayMillis) {
+        SimulatedConnection reader = beginReaderWithTentativeLock();
+        int remaining = Integer.parseInt(cluster.executeStatement(reader, "SELECT remaining FROM d.events WHERE id = 1")
+                .listKeys()
+                .getFirst());
+        CompletableFuture<Response> sale =
+                other.submitStatement("UPDATE d.events SET remaining = remaining * 2 WHERE id = 1");
+        cluster.runUntil(() -> false, Duration.ofMillis(delayMillis));
+
+        boolean commits =
+                cluster.tryStatement(reader, "UPDATE d.events SET remaining = " + (remaining - 1) + " WHERE id = 1")
+                                == 0
+                        && cluster.tryStatement(reader, "COMMIT") == 0;
+
+        assertThat(cluster.awaitResult(sale).errorNumber()).isZero();
+        assertRemaining(2 * (commits ? remaining - 1 : remaining));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DO 1", DECREMENT})
+    void disconnectedReaderReleasesTheRow(String sql) {
+        SimulatedConnection reader = beginReaderWithTentativeLock();
+        cluster.executeStatement(reader, sql);
+
+        reader.disconnect();
+        cluster.runUntil(() -> false, RELEASE_TIME);
+
+        assertThat(cluster.tryStatement(other, TRY_LOCK + "NOWAIT")).isZero();
+        assertRemaining(10000 - 3 * BUYER_COUNT);
     }
 
     /** Returns a connection to node 1, whose plain read at REPEATABLE READ has queued for the row. */

@@ -35,15 +35,17 @@ class SharedScanSessionTest {
     void createSeats() {
         cluster = new SqlCluster(1);
         administrator = cluster.openConnection(0);
-        cluster.executeScript(administrator, """
+        cluster.executeScript(
+                administrator,
+                """
                 CREATE DATABASE d; CREATE TABLE d.notes (id INT PRIMARY KEY, amount INT); INSERT INTO d.notes VALUES (1, 0);
                 CREATE TABLE d.seats (id INT PRIMARY KEY, status CHAR(4) NOT NULL DEFAULT 'free', section INT NOT NULL,
                   opening TIMESTAMP NOT NULL DEFAULT '2020-01-01 00:00:00', KEY (status));
                 CREATE VIEW d.own_seats AS SELECT * FROM d.seats WHERE section = LAST_INSERT_ID();
                 INSERT INTO d.seats (id, section) VALUES\s"""
-                + IntStream.rangeClosed(1, SEAT_COUNT)
-                        .mapToObj(id -> "(%d, %d)".formatted(id, id % 2))
-                        .collect(Collectors.joining(",")));
+                        + IntStream.rangeClosed(1, SEAT_COUNT)
+                                .mapToObj(id -> "(%d, %d)".formatted(id, id % 2))
+                                .collect(Collectors.joining(",")));
         buyers = IntStream.range(0, BUYER_COUNT)
                 .mapToObj(_ -> cluster.openConnection(1))
                 .toList();
@@ -78,7 +80,8 @@ class SharedScanSessionTest {
         executeAll(index -> "SET " + (index % 2 == 0 ? evenSetting : oddSetting));
         String query = "SELECT id FROM " + source + " AND status = 'free' ORDER BY id";
         List<List<String>> seatsByParity = IntStream.range(0, 2)
-                .mapToObj(index -> cluster.executeStatement(buyers.get(index), query).listKeys())
+                .mapToObj(index ->
+                        cluster.executeStatement(buyers.get(index), query).listKeys())
                 .toList();
         assertThat(seatsByParity.getFirst()).isNotEqualTo(seatsByParity.getLast());
         executeAll(_ -> "BEGIN");
@@ -131,8 +134,9 @@ class SharedScanSessionTest {
 
     @Test
     void temporaryTableHidesTheSharedOne() {
-        executeAll(index ->
-                index % 2 == 0 ? "DO 1" : "CREATE TEMPORARY TABLE d.seats (id INT PRIMARY KEY, status CHAR(4), KEY (status))");
+        executeAll(index -> index % 2 == 0
+                ? "DO 1"
+                : "CREATE TEMPORARY TABLE d.seats (id INT PRIMARY KEY, status CHAR(4), KEY (status))");
         executeAll(index -> index % 2 == 0 ? "DO 1" : "INSERT INTO d.seats VALUES (%d, 'free')".formatted(-index));
         executeAll(_ -> "BEGIN");
 
@@ -176,7 +180,10 @@ class SharedScanSessionTest {
         for (int index = 0; index < BUYER_COUNT; index++) {
             Response seat = seats.get(index);
             if (index % 2 == 1 || !seat.endsTransaction()) {
-                assertThat(listIds(List.of(seat))).as("buyer %d: %s", index, seat).hasSize(1).allMatch(id -> id <= 300);
+                assertThat(listIds(List.of(seat)))
+                        .as("buyer %d: %s", index, seat)
+                        .hasSize(1)
+                        .allMatch(id -> id <= 300);
             }
         }
         assertOnlyReturnedSeatsAreLocked(seats);
@@ -205,7 +212,8 @@ class SharedScanSessionTest {
                 administrator, "ALTER TABLE d.seats ADD COLUMN extra" + delayMicros + " INT DEFAULT 7 AFTER id");
 
         List<Response> seats = awaitAll(responses);
-        assertThat(seats).allMatch(seat -> seat.errorNumber() == 0 && seat.rows().size() == 1);
+        assertThat(seats)
+                .allMatch(seat -> seat.errorNumber() == 0 && seat.rows().size() == 1);
         assertOnlyReturnedSeatsAreLocked(seats);
     }
 
@@ -227,12 +235,16 @@ class SharedScanSessionTest {
 
     private List<Integer> listUnlockedIds() {
         cluster.runUntil(() -> false, Duration.ofMillis(20));
-        return listIds(List.of(cluster.executeStatement(administrator, "SELECT id FROM d.seats FOR UPDATE SKIP LOCKED")));
+        return listIds(
+                List.of(cluster.executeStatement(administrator, "SELECT id FROM d.seats FOR UPDATE SKIP LOCKED")));
     }
 
     private List<Response> executeAll(IntFunction<String> sqlByIndex) {
         List<Response> responses = awaitAll(submitAll(sqlByIndex));
-        assertThat(responses.stream().filter(response -> response.errorNumber() != 0).limit(1)).isEmpty();
+        assertThat(responses.stream()
+                        .filter(response -> response.errorNumber() != 0)
+                        .limit(1))
+                .isEmpty();
         return responses;
     }
 

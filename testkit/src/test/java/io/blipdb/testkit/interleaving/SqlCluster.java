@@ -45,12 +45,13 @@ final class SqlCluster implements AutoCloseable {
     static final int MEMBER_COUNT = 3;
 
     private static final long LATENCY_NANOS = MICROSECONDS.toNanos(100);
-    private static final Duration EVICTION_TIMEOUT = Duration.ofMillis(600);
+    private static final Duration DEFAULT_EVICTION_TIMEOUT = Duration.ofMillis(600);
     private static final Duration POLL_INTERVAL = Duration.ofNanos(LATENCY_NANOS / 2);
     private static final Duration UNTHROTTLED_WAIT = Duration.ofMillis(50);
     private static final Duration THROTTLED_POLL_INTERVAL = Duration.ofMillis(1);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    private final Duration evictionTimeout;
     private final Scheduler scheduler;
     private final SimulatedCluster cluster;
     private final List<SqlEngine> engines = new ArrayList<>();
@@ -61,6 +62,11 @@ final class SqlCluster implements AutoCloseable {
     }
 
     SqlCluster(long seed, UnaryOperator<Variant> variantDecorator) {
+        this(seed, variantDecorator, DEFAULT_EVICTION_TIMEOUT);
+    }
+
+    SqlCluster(long seed, UnaryOperator<Variant> variantDecorator, Duration evictionTimeout) {
+        this.evictionTimeout = evictionTimeout;
         scheduler = new Scheduler(seed);
         Variant variant = variantDecorator.apply(new ThreadSafeBroadcasts(scheduler));
         cluster = new SimulatedCluster(new SimulationContext(
@@ -248,7 +254,7 @@ final class SqlCluster implements AutoCloseable {
         return () -> {
             repair.run();
             // The others may evict the node after it has noticed the repair.
-            scheduler.runFor(EVICTION_TIMEOUT);
+            scheduler.runFor(evictionTimeout);
             Progress.awaitCondition(scheduler, "all nodes are primary", cluster::areAllPrimary, cluster);
         };
     }
@@ -270,7 +276,7 @@ final class SqlCluster implements AutoCloseable {
         }
     }
 
-    private static ClusterProfile createProfile() {
+    private ClusterProfile createProfile() {
         ClusterProfile defaults = ClusterProfile.createDefault(MEMBER_COUNT);
         return new ClusterProfile(
                 defaults.weights(),
@@ -278,7 +284,7 @@ final class SqlCluster implements AutoCloseable {
                 false,
                 LATENCY_NANOS,
                 defaults.log(),
-                EVICTION_TIMEOUT,
+                evictionTimeout,
                 defaults.certificationWindowBytes(),
                 false);
     }
