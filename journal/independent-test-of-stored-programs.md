@@ -9,8 +9,9 @@
 | `SKIP LOCKED` in programs, 600 buyers | 4 runs | One wrong answer, fixed |
 | `KILL QUERY` of a call with a handler, a handler for 1205, a transaction from before `CREATE TRIGGER` | 2 cases each | Right |
 | Scripts compared with MySQL 8.4: counters, savepoints, temporary tables, replaced routines under prepared statements, cascades, views, table locks, nested definers | 12 scripts | Two differences, one fixed |
-
-Not tried: moves between the commits of a call, `LOAD DATA`, and `ALTER TABLE` beside concurrent writes.
+| Audit triggers on three real nodes: `LOAD DATA` in 3 modes, then calls, `REPLACE`, upserts and deletes beside 7 `ALTER TABLE` statements | 498 statements | The audit rows and the total matched the table at all 11 checks |
+| A function replaced and `EXECUTE` revoked on another node, with and without an open transaction | 10 rounds | Each took effect at once |
+| `blipdb check` of `STORED_PROGRAM` and `MULTI_COMMIT_CALL` through a router, seed 383490 | 9,942 operations, 4 kills, a blip and a restart | No violation |
 
 ## Fixed
 
@@ -24,9 +25,11 @@ Not tried: moves between the commits of a call, `LOAD DATA`, and `ALTER TABLE` b
 
 - `program_differs_from_mysql` now has a failing case for each of the five differing seeds, for seed 222, and for two differences that only the manual named.
   One case is new: `INSERT ... SELECT` reads all rows before its first insert, so a function in the query misses what the triggers write. MySQL gave 2, 3, 4, and BlipDB 2, 2, 2.
-  The fix is to insert while the query runs, which needs generated ids without a known row count.
+  The fix is to insert while the query runs, which needs generated ids without a known row count. They would no longer be consecutive.
+  A refusal would also hit the many statements whose function reads other rows or columns than the trigger writes.
 - `program_fails_after_hot_counter`: up to 7 of 9 calls got 1213, although the manual promised none. It now names the transactions that do not run as one statement.
+- A transaction gets 1412 for a procedure that was created after its snapshot. That has no test.
 
 ## Changed tests
 
-The tests that expected 1235 for a stored program keep that assertion on a construct that is still refused. The other changes add cases.
+The tests that expected 1235 for a stored program keep that assertion on a construct that is still refused. `MigrationCheckTest` now expects `DIFFERS` instead of `FAILS` for a procedure, which can be created. The other changes add cases. None became weaker.
