@@ -24,7 +24,9 @@ Not changed: DDL that exceeds `MAX_STATEMENT_TIME` often fails with 1317 instead
 | Lock holders never wait for `MAX_CONCURRENT_STATEMENTS` | 45 pairs of a holder and a waiter (DML, DDL, `LOCK TABLES`, `FLUSH`), and 16 concurrent calls, at a limit of 1. |
 | A timeout never denies a commit | 7,200 writes and 80 definitions under limits of 1 to 10 ms. Exactly the acknowledged ones had an effect. |
 
-Not tried: a replica with a small heap or full disk, log retention behind a slow standby, `LOCK TABLES` with a paused replica, a rotation of the authority,
+After the fixes, the first trial was repeated with 8,845 acknowledged transactions and no violation. `LOCK TABLES` waited 10.4 s for a paused replica, whose next read got 1047.
+
+Not tried: a replica with a small heap or full disk, log retention behind a slow standby, a rotation of the authority,
 `encryption.key` and routers after a promotion, a copied certificate, and a second process with a *member's* configuration during `REVOKE`.
 
 ## Changed tests
