@@ -1,8 +1,10 @@
 package io.blipdb.testkit.interleaving;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -158,6 +160,24 @@ class StatementBatchTest {
         assertThat(errorNumber).isEqualTo(1452);
         cluster.executeStatement(other, "UPDATE seat SET buyer = 8 WHERE id = 2");
         assertThat(isLocked(1)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "failed_batch_keeps_later_locks", message = "the error of NOWAIT")
+    void failedInsertOfABatchKeepsNoLockOnItsIndexEntry() {
+        cluster.executeScript(
+                other,
+                "CREATE TABLE hold (id INT PRIMARY KEY, seat_id INT, FOREIGN KEY (seat_id) REFERENCES seat (id))");
+        cluster.executeStatement(buyer, "BEGIN");
+        int errorNumber = cluster.tryStatement(
+                buyer,
+                "UPDATE seat SET buyer = 7 WHERE id = 1; INSERT INTO hold VALUES (1, 99); UPDATE seat SET buyer = 7 WHERE id = 2");
+        checkState(errorNumber == 1452);
+
+        cluster.executeStatement(other, "BEGIN");
+        assertThat(cluster.tryStatement(other, "SELECT * FROM hold WHERE seat_id = 99 FOR UPDATE NOWAIT"))
+                .as("the error of NOWAIT")
+                .isZero();
     }
 
     @Test
