@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -235,6 +236,23 @@ class HotRowTest {
         assertThat(cluster.awaitResult(lock).rows()).isEmpty();
         cluster.executeStatement(reader, "COMMIT");
         assertRemaining(10000 - 3 * BUYER_COUNT - 1);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "skip_locked_waits_for_silent_reader", message = "the answer during the pause")
+    void readerOnASilentNodeDoesNotDelaySkipLocked() {
+        beginReaderWithTentativeLock();
+        Runnable resume = cluster.pauseNode(1);
+        cluster.executeStatement(other, "BEGIN");
+
+        CompletableFuture<Response> lock =
+                other.submitStatement("SELECT id FROM d.events ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        cluster.runUntil(lock::isDone, Duration.ofSeconds(2));
+
+        resume.run();
+        assertThat(lock)
+                .as("the answer during the pause")
+                .isCompletedWithValueMatching(response -> response.rows().size() == 1);
     }
 
     @Test
