@@ -63,10 +63,10 @@ record DefinitionContext(
         return withInterruptCheck(this::checkNotKilled);
     }
 
-    /** Throws error 1317 after KILL, but not after any other close of the connection. */
+    /** Throws after KILL or a timeout, but not after any other close of the connection. */
     void checkNotKilled() {
         if (!session.getSession().sleep(Duration.ZERO) && !session.getSession().isStatementAbandoned()) {
-            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+            throw session.getSession().createInterruptionError();
         }
     }
 
@@ -114,10 +114,10 @@ record DefinitionContext(
         addNote(code, objectName);
     }
 
-    /** Throws error 1317 if the statement is killed before or during the wait. */
+    /** Throws if the statement is interrupted before or during the wait. */
     void sleep(Duration duration) {
         if (!session.getSession().sleep(duration)) {
-            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+            throw session.getSession().createInterruptionError();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -46,6 +47,9 @@ public interface SessionAccess {
 
     /** Returns whether the connection has closed during the statement, other than by or after KILL. */
     boolean isStatementAbandoned();
+
+    /** Returns the error of the KILL or timeout that has interrupted the statement. */
+    SqlException createInterruptionError();
 
     /** Returns false on timeout. A negative {@code timeout} is infinite. */
     boolean acquireNamedLock(String name, Duration timeout);

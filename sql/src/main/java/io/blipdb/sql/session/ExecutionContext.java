@@ -618,6 +618,10 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
         }
     }
 
+    SqlException createInterruptionError() {
+        return control.createInterruptionError();
+    }
+
     /** Blocks until {@code future} completes, or the statement is interrupted. */
     void awaitCompletion(CompletableFuture<?> future) {
         control.awaitCompletion(future);

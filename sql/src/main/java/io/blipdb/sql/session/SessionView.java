@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.error.SqlException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
@@ -144,6 +145,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     @Override
     public long getFoundRows() {
         return context.getState().getFoundRowCount();
+    }
+
+    @Override
+    public SqlException createInterruptionError() {
+        return context.createInterruptionError();
     }
 
     @Override

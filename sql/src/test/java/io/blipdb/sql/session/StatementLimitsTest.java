@@ -49,6 +49,13 @@ class StatementLimitsTest {
     }
 
     @Test
+    void timeoutOfASchemaChangeHasTheErrorOfOtherStatements() {
+        root.execute("ALTER USER app WITH MAX_STATEMENT_TIME 0.2; BEGIN; SELECT id FROM seats FOR UPDATE");
+
+        assertThat(connectApp().getErrorNumber("DROP TABLE seats")).isEqualTo(3024);
+    }
+
+    @Test
     void timeoutCoversAWholeCallAndNoHandlerExtendsIt() {
         root.execute("""
                 CREATE PROCEDURE poll() BEGIN
