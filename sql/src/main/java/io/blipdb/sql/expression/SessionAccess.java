@@ -1,7 +1,7 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.TypedValue;

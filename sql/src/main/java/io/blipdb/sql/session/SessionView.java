@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.error.SqlException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
@@ -10,6 +9,7 @@ import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.SequenceAccess;
