@@ -178,6 +178,29 @@ class KeyMigrationTest {
         assertThat(client.query("SELECT id FROM child ORDER BY id")).containsExactly("1", "2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"parent", "child"})
+    void droppingTheChildDuringARebuildLetsTheParentFinish(String rebuiltTable) {
+        createParentAndChild();
+        tables.rewriteToFirstRelease();
+        int changeId = tables.startNextChange().orElseThrow();
+        while (tables.getTable(rebuiltTable).getPendingChange() == null) {
+            SchemaChanges.finishChange(tables.getTransactions(), changeId, new FakeLoadProbe(), () -> {});
+            changeId = tables.startNextChange().orElseThrow();
+        }
+
+        client.execute("DROP TABLE child");
+        tables.migrateAll();
+
+        assertThat(tables.listUnmigrated()).isEmpty();
+        assertThat(client.query("SHOW TABLES")).containsExactly("parent");
+        assertThat(client.queryRow("SELECT name FROM parent WHERE name = 'o''brien'"))
+                .isEqualTo("O'Brien");
+        assertThat(client.getErrorNumber("INSERT INTO parent VALUES ('O''BRIEN')"))
+                .isEqualTo(1062);
+        assertThat(client.queryRow("CHECK TABLE parent")).endsWith("OK");
+    }
+
     @Test
     void writeTimesOutWhileTheKeysAreRebuilt() {
         createTables("CREATE TABLE t (name VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_bin; INSERT INTO t VALUES ('a')");

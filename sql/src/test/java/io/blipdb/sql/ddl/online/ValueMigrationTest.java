@@ -274,6 +274,20 @@ class ValueMigrationTest {
     }
 
     @Test
+    void refusedDefaultFailsOnlyTheWritesThatUseIt() {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, sold_at DATETIME DEFAULT (TIMESTAMP '2026-01-02 03:04:05+00:00'));
+                INSERT INTO t (id) VALUES (1)""");
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_3, "+00:00", "-00:00");
+        tables.migrateAll();
+
+        client.execute("INSERT INTO t VALUES (2, '2027-01-01'); UPDATE t SET sold_at = '2028-01-01' WHERE id = 1");
+
+        assertThat(client.getErrorNumber("INSERT INTO t (id) VALUES (3)")).isEqualTo(1525);
+        assertThat(client.query("SELECT YEAR(sold_at) FROM t ORDER BY id")).containsExactly("2028", "2027");
+    }
+
+    @Test
     void updateCannotMoveAnotherStoredValueBehindTheVerification() {
         client.execute(
                 "CREATE TABLE t (id INT PRIMARY KEY, n INT, label INT AS (n + 10) STORED); INSERT INTO t (id, n) VALUES (9, 1)");
