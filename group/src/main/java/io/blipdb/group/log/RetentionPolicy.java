@@ -1,5 +1,6 @@
 package io.blipdb.group.log;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
 
 /** Decides which of the oldest segments the log discards. The capacity is the log's size plus the free space. */
@@ -7,15 +8,23 @@ final class RetentionPolicy {
     /** Each new segment rewrites the manifest, which lists them all, so more would delay commits. */
     private static final int MAX_BACKLOG_SEGMENT_COUNT = 4096;
 
+    /**
+     * A volume without free space gives no full copy, so only the log can bring back a member that lacks its last
+     * entries. A restart ends a segment early, so these are the new one, the last one and a full one.
+     */
+    private static final int MIN_SEGMENT_COUNT = 3;
+
     private final long retentionBytes;
+    private final long minBudgetBytes;
     private long capacityBytes = Long.MAX_VALUE;
     private long backlogSeqno = Long.MAX_VALUE;
     private long memberSeqno = Long.MAX_VALUE;
     private long unarchivedSeqno = Long.MAX_VALUE;
     private long writeLimitSeqno;
 
-    RetentionPolicy(long retentionBytes) {
-        this.retentionBytes = retentionBytes;
+    RetentionPolicy(LogOptions options) {
+        retentionBytes = options.retentionBytes();
+        minBudgetBytes = Math.min(retentionBytes, (long) MIN_SEGMENT_COUNT * options.segmentBytes());
     }
 
     void setCapacityBytes(long sizeBytes) {
@@ -36,7 +45,8 @@ final class RetentionPolicy {
 
     /** Returns the first seqno to keep of {@code segments}, whose entries from {@code requiredSeqno} on must stay. */
     long findFirstSeqno(List<Segment> segments, long requiredSeqno) {
-        long budgetBytes = Math.max(
+        long budgetBytes = Longs.max(
+                minBudgetBytes,
                 Math.min(getSpaceLimitBytes(), Math.max(retentionBytes, sumBacklogBytes(segments, backlogSeqno))),
                 // A blip ends within the eviction timeout, so it may take more than a lasting backlog.
                 Math.min(2 * getSpaceLimitBytes(), sumBacklogBytes(segments, memberSeqno)));

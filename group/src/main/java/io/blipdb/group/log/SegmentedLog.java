@@ -51,7 +51,7 @@ public final class SegmentedLog implements Log, Closeable {
     private SegmentedLog(LogDirectory directory, LogOptions options, LogExecutors executors) throws IOException {
         this.options = options;
         this.executors = executors;
-        retention = new RetentionPolicy(options.retentionBytes());
+        retention = new RetentionPolicy(options);
         hintStore = new HintStore(directory, executors);
         ManifestStore manifestStore = new ManifestStore(directory);
         LogVerifier.Result verified = LogVerifier.verifyLog(directory, manifestStore);

@@ -13,7 +13,6 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,7 +82,6 @@ class DiskSpaceTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "exhausted_volumes_exclude_lagging_node", message = "node1 is not ready")
     void laggingNodeCatchesUpFromExhaustedVolumes() throws Exception {
         LocalNode laggingNode = cluster.getNode("node1");
         laggingNode.kill();
@@ -102,10 +100,6 @@ class DiskSpaceTest {
 
     @Test
     void nodesRestartOnExhaustedVolumesAndServeReadsAndDeletions() throws Exception {
-        // The previous test covers a node that lacks a commit.
-        for (LocalNode node : cluster.getNodes()) {
-            assertThat(executeSql(node, "SELECT id FROM shop.posters")).isEmpty();
-        }
         killNodesAndExhaustVolumes();
 
         cluster.start();
