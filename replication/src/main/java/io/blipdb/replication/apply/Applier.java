@@ -34,7 +34,6 @@ import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.upgrade.ReleasedLockProtocol;
 import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.Store;
-import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -130,7 +129,7 @@ public final class Applier {
         this.capture = capture;
         this.stages = counters.getStages();
         this.writer = new StoreWriter(store::write, writeExecutor, stages);
-        this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
+        this.mutations = createMutationBatch();
         this.stager = new WritesetStager(group, workerExecutor, ticker);
         this.counters = counters;
         this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
@@ -195,7 +194,7 @@ public final class Applier {
         if (receiveQueue.isEmpty()) {
             return;
         }
-        capture.awaitCapacity();
+        capture.awaitCapacity(() -> awaitCurrentSnapshot().retain());
         batchStartNanos = stages.getTimeNanos();
         long sizeBytes = 0;
         while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
@@ -255,7 +254,7 @@ public final class Applier {
         writer.finishWrites();
         capture.suspendCapture();
         store.installCheckpoint(directory);
-        mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
+        mutations = createMutationBatch();
         flushScheduler.reportCompletedFlushes();
         PersistentState state = stateLoader.get();
         certifier = state.certifier();
@@ -403,9 +402,14 @@ public final class Applier {
         certifiedDeliveryCount = 0;
     }
 
-    private StoreSnapshot awaitCurrentSnapshot() {
+    private MutationBatch createMutationBatch() {
+        return new MutationBatch(
+                writer::startWrite, () -> awaitCurrentSnapshot().getContents());
+    }
+
+    private SharedSnapshot awaitCurrentSnapshot() {
         writer.finishWrites();
-        return snapshot.getContents();
+        return snapshot;
     }
 
     /** Publishes a new snapshot between two batches. */

@@ -13,7 +13,17 @@ sealed interface CaptureTask {
 
     record Suspend() implements CaptureTask {}
 
-    record Commit(long seqno, byte[] payload) implements CaptureTask {}
+    record Commit(long seqno, byte[] payload) implements CaptureTask {
+        /** Stands for the heap that does not grow with the payload, such as the defaults in a row image. */
+        private static final int OVERHEAD_BYTES = 1024;
+
+        long getWeightBytes() {
+            return (long) OVERHEAD_BYTES + payload.length;
+        }
+    }
+
+    /** Ends a round. The task owns a reference to {@code snapshot}, which holds exactly the commits before it. */
+    record RoundEnd(SharedSnapshot snapshot) implements CaptureTask {}
 
     record Flush(CompletableFuture<Supplier<byte[]>> state) implements CaptureTask {}
 }

@@ -3,10 +3,10 @@ package io.blipdb.replication.capture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.DeltaEvaluator;
-import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.storage.StoreCursor;
@@ -27,19 +27,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of a {@link ChangeSink}. Each round takes the latest snapshot, passes on the commits since the previous
- * one, and keeps it as the source of the next round's previous values.
+ * one, and keeps it as the source of the next round's previous values. In a backlog, the apply thread supplies earlier
+ * snapshots instead, which keep the rounds short.
  */
 final class CaptureWorker implements AutoCloseable {
     /** Polling batches the commits, and saves the apply thread a wake-up. */
     static final Duration ROUND_INTERVAL = Duration.ofMillis(10);
 
-    private static final long MAX_BACKLOG_BYTES = HeapBudget.PROCESS.getWritesetBytes() / 8;
     private static final int GROUP_SIZE = 128;
     private static final int READER_THREAD_COUNT = 8;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Queue<CaptureTask> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong backlogBytes = new AtomicLong();
+    private final long maxBacklogBytes;
     private final ChangeSink sink;
     private final DeltaEvaluator evaluator;
     private final ForkJoinPool readers = new ForkJoinPool(READER_THREAD_COUNT);
@@ -48,7 +49,8 @@ final class CaptureWorker implements AutoCloseable {
     private @Nullable SharedSnapshot base;
     private @Nullable Supplier<SharedSnapshot> latestSnapshot;
 
-    CaptureWorker(ChangeSink sink, DeltaEvaluator evaluator, Consumer<Throwable> failureHandler) {
+    CaptureWorker(ChangeSink sink, DeltaEvaluator evaluator, long maxBacklogBytes, Consumer<Throwable> failureHandler) {
+        this.maxBacklogBytes = maxBacklogBytes;
         this.sink = sink;
         this.evaluator = evaluator;
         thread = Thread.ofPlatform()
@@ -62,7 +64,7 @@ final class CaptureWorker implements AutoCloseable {
     void addTask(CaptureTask task) {
         tasks.add(task);
         if (task instanceof CaptureTask.Commit commit) {
-            backlogBytes.addAndGet(commit.payload().length);
+            backlogBytes.addAndGet(commit.getWeightBytes());
         } else if (isStopped) {
             discardTasks();
         } else {
@@ -71,7 +73,7 @@ final class CaptureWorker implements AutoCloseable {
     }
 
     boolean isBacklogFull() {
-        return backlogBytes.get() > MAX_BACKLOG_BYTES && !isStopped;
+        return backlogBytes.get() > maxBacklogBytes && !isStopped;
     }
 
     @Override
@@ -85,8 +87,9 @@ final class CaptureWorker implements AutoCloseable {
         try {
             while (!isStopped) {
                 if (latestSnapshot != null) {
-                    runRound(latestSnapshot.get());
-                    LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
+                    if (runRound(latestSnapshot.get())) {
+                        LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
+                    }
                 } else if (tasks.isEmpty()) {
                     LockSupport.park();
                 } else if (tasks.poll() instanceof CaptureTask.Start start) {
@@ -101,31 +104,38 @@ final class CaptureWorker implements AutoCloseable {
         }
     }
 
-    /** Every commit that {@code latest} holds was queued before its publication. */
-    private void runRound(SharedSnapshot latest) {
+    /** Returns whether the round has reached {@code latest}, whose commits were all queued before its publication. */
+    private boolean runRound(SharedSnapshot latest) {
         try (latest) {
-            List<CaptureTask> round = new ArrayList<>();
-            for (CaptureTask task = tasks.peek(); task != null; task = tasks.peek()) {
-                if (task instanceof CaptureTask.Commit commit) {
-                    if (commit.seqno() > latest.getSeqno()) {
-                        break;
-                    }
-                    backlogBytes.addAndGet(-commit.payload().length);
-                }
-                round.add(tasks.remove());
-                if (task instanceof CaptureTask.Suspend) {
-                    latestSnapshot = null;
-                    break;
-                }
-            }
+            List<CaptureTask> round = takeRound(latest.getSeqno());
             passTasks(round);
-            if (latestSnapshot == null) {
+            CaptureTask lastTask = Iterables.getLast(round, null);
+            if (lastTask instanceof CaptureTask.Suspend) {
+                latestSnapshot = null;
                 replaceBase(null);
             } else {
-                replaceBase(latest.retain());
-                sink.advanceTo(latest.getSeqno());
+                replaceBase(lastTask instanceof CaptureTask.RoundEnd end ? end.snapshot() : latest.retain());
+                sink.advanceTo(requireNonNull(base).getSeqno());
+            }
+            for (CaptureTask.Commit commit : Iterables.filter(round, CaptureTask.Commit.class)) {
+                backlogBytes.addAndGet(-commit.getWeightBytes());
+            }
+            return !(lastTask instanceof CaptureTask.RoundEnd);
+        }
+    }
+
+    private List<CaptureTask> takeRound(long maxSeqno) {
+        List<CaptureTask> round = new ArrayList<>();
+        for (CaptureTask task = tasks.peek(); task != null; task = tasks.peek()) {
+            if (task instanceof CaptureTask.Commit commit && commit.seqno() > maxSeqno) {
+                break;
+            }
+            round.add(tasks.remove());
+            if (task instanceof CaptureTask.Suspend || task instanceof CaptureTask.RoundEnd) {
+                break;
             }
         }
+        return round;
     }
 
     private void passTasks(List<CaptureTask> round) {
@@ -201,6 +211,8 @@ final class CaptureWorker implements AutoCloseable {
             flush.state().completeExceptionally(new IllegalStateException("The capture of changes has stopped"));
         } else if (task instanceof CaptureTask.Start start) {
             start.snapshot().close();
+        } else if (task instanceof CaptureTask.RoundEnd end) {
+            end.snapshot().close();
         }
     }
 }

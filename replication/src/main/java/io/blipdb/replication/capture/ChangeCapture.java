@@ -3,6 +3,7 @@ package io.blipdb.replication.capture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.util.Arrays;
@@ -18,13 +19,27 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeCapture implements AutoCloseable {
     private static final byte[] NO_STATE = {};
 
+    /** The decoded keys and the row images of a round can take 20 times the weight of its commits. */
+    private static final int ROUNDS_PER_BACKLOG = 64;
+
     private final @Nullable CaptureWorker worker;
     private final byte[] switchKey;
+    private final long maxRoundBytes;
+    private long roundBytes;
     private boolean isSwitchedOn;
 
     /** Without a {@code sink}, no method has an effect. */
     public ChangeCapture(@Nullable ChangeSink sink, DeltaEvaluator evaluator, Consumer<Throwable> failureHandler) {
-        worker = sink == null ? null : new CaptureWorker(sink, evaluator, failureHandler);
+        this(sink, evaluator, HeapBudget.PROCESS.getWritesetBytes() / 8, failureHandler);
+    }
+
+    ChangeCapture(
+            @Nullable ChangeSink sink,
+            DeltaEvaluator evaluator,
+            long maxBacklogBytes,
+            Consumer<Throwable> failureHandler) {
+        worker = sink == null ? null : new CaptureWorker(sink, evaluator, maxBacklogBytes, failureHandler);
+        maxRoundBytes = maxBacklogBytes / ROUNDS_PER_BACKLOG;
         switchKey = sink == null ? NO_STATE : sink.getSwitchKey();
     }
 
@@ -32,6 +47,7 @@ public final class ChangeCapture implements AutoCloseable {
     public void startCapture(Supplier<SharedSnapshot> latestSnapshot, byte[] state) {
         if (worker != null) {
             SharedSnapshot snapshot = latestSnapshot.get();
+            roundBytes = 0;
             isSwitchedOn = snapshot.getContents().get(switchKey, false) != null;
             worker.addTask(new CaptureTask.Start(snapshot, isSwitchedOn ? latestSnapshot : null, state));
         }
@@ -59,13 +75,19 @@ public final class ChangeCapture implements AutoCloseable {
             return true;
         }
         if (isSwitchedOn) {
-            worker.addTask(new CaptureTask.Commit(seqno, payload));
+            var commit = new CaptureTask.Commit(seqno, payload);
+            roundBytes += commit.getWeightBytes();
+            worker.addTask(commit);
         }
         return false;
     }
 
-    /** Blocks while the backlog is at its limit. All added commits must get published without the calling thread. */
-    public void awaitCapacity() {
+    /** Blocks while the backlog is at its limit. {@code currentSnapshot} returns one with exactly the commits so far. */
+    public void awaitCapacity(Supplier<SharedSnapshot> currentSnapshot) {
+        if (worker != null && roundBytes > maxRoundBytes) {
+            roundBytes = 0;
+            worker.addTask(new CaptureTask.RoundEnd(currentSnapshot.get()));
+        }
         while (worker != null && worker.isBacklogFull()) {
             Uninterruptibles.sleepUninterruptibly(CaptureWorker.ROUND_INTERVAL);
         }

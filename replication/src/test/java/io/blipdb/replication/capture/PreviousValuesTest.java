@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.replication.DeltaEvaluator;
@@ -18,7 +17,6 @@ import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.memory.MemoryStore;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,46 +55,5 @@ class PreviousValuesTest {
                 .flatMap(index -> Stream.of(writes.findPreparedPreviousValue(index), writes.findPreparedValue(index)))
                 .filter(Objects::nonNull)
                 .count();
-    }
-
-    private record FakeImage(int sizeBytes) implements ChangeSink.PreparedValue {
-        @Override
-        public int getSizeBytes() {
-            return sizeBytes;
-        }
-    }
-
-    private record FakeSink(int imageBytes) implements ChangeSink {
-        @Override
-        public boolean needsPreviousValues(int keyspaceId) {
-            return true;
-        }
-
-        @Override
-        public PreparedValue prepareValue(int keyspaceId, byte[] value) {
-            return new FakeImage(imageBytes);
-        }
-
-        @Override
-        public byte[] getSwitchKey() {
-            return new byte[0];
-        }
-
-        @Override
-        public void startOutput(long seqno, Contents contents, byte[] state) {}
-
-        @Override
-        public void deleteOutput() {}
-
-        @Override
-        public void addCommit(CommittedWrites writes) {}
-
-        @Override
-        public void advanceTo(long seqno) {}
-
-        @Override
-        public Supplier<byte[]> captureState() {
-            return () -> new byte[0];
-        }
     }
 }
