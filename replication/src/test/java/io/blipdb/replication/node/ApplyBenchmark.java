@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 /**
  * Measures one of five nodes below SQL: a bulk load, then 30,000 writesets/s with a fifth of their reads, then catch-up
  * and a restart. The arguments are an empty directory, the gigabytes of history, the seconds of load, the node's
- * memory in MiB, and LZ4 or ZSTD. Its results are in {@code journal/apply-redesign.md}.
+ * memory in MiB, and LZ4 or ZSTD. A run of 0 seconds leaves only the history, which a later run can use. Its results are in {@code journal/apply-redesign.md}.
  */
 final class ApplyBenchmark {
     private static final int BATCH_WRITESET_COUNT = 30;
@@ -118,10 +118,25 @@ final class ApplyBenchmark {
     }
 
     private void runPhases(long historyBytes, int loadSeconds) {
-        applyBatch(generateBatch(model::openChannels).join());
+        long bookingCount = historyBytes / OnSaleModel.PAST_BOOKING_BYTES;
+        if (applier.getPosition().seqno() == 0) {
+            applyBatch(generateBatch(model::openChannels).join());
+            loadRows("history", bookingCount, model::createHistoryLoad);
+        } else {
+            model.skipHistory(bookingCount, applier.getPosition().seqno());
+        }
+        if (loadSeconds > 0) {
+            measureSale(loadSeconds);
+        } else {
+            var _ = applier.startFlush();
+        }
+        readers.close();
+        applier.getAppliedState().close();
+    }
+
+    private void measureSale(int loadSeconds) {
         long writesetCount = (long) loadSeconds * BATCHES_PER_SECOND * BATCH_WRITESET_COUNT
                 + CATCH_UP_COUNT * BACKLOG_WRITESET_COUNT;
-        loadRows("history", historyBytes / OnSaleModel.PAST_BOOKING_BYTES, model::createHistoryLoad);
         loadRows(
                 "seats",
                 OnSaleModel.computeEventCount(writesetCount) * OnSaleModel.SEATS_PER_EVENT,
@@ -132,8 +147,6 @@ final class ApplyBenchmark {
         for (int round = 0; round < CATCH_UP_COUNT; round++) {
             measureCatchUp();
         }
-        readers.close();
-        applier.getAppliedState().close();
     }
 
     private void loadRows(String name, long rowCount, Supplier<List<Delivery>> source) {

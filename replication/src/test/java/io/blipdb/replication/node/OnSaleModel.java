@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Delivery;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
@@ -13,6 +14,7 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.channel.ChannelOperation;
 import io.blipdb.replication.lock.LockEntries;
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.ByteBuffer;
@@ -121,30 +123,66 @@ final class OnSaleModel {
         return deliveries;
     }
 
-    /** Makes the reads of one write transaction and of its share of queries: 3 scans and 9 gets, 3 of absent keys. */
+    /** Continues after a load of {@code bookingCount} past bookings that ended at {@code lastSeqno}. */
+    void skipHistory(long bookingCount, long lastSeqno) {
+        pastBookingCount = bookingCount;
+        seqno = lastSeqno;
+    }
+
+    /**
+     * Makes the reads of one write transaction and of its share of queries: 3 scans and 9 gets, 3 of absent keys. A
+     * refund also reads an arbitrary earlier booking and its tickets.
+     */
     void executeReads(StoreSnapshot snapshot, RandomGenerator choices) {
         long saleIndex = saleCount;
+        if (choices.nextInt(10) == 0) {
+            long refundedId = toClientId(choices.nextLong(saleIndex + 1) / 2);
+            readRow(snapshot, createKey(BOOKINGS, refundedId));
+            scanRows(snapshot, createKey(TICKETS, refundedId), createKey(TICKETS, refundedId + 1));
+        }
         for (int round = 0; round < 3; round++) {
             long seat = chooseSeat(choices);
             byte[] end = createSeatKey(seat + (choices.nextInt(9) < 4 ? 20 : 2));
-            try (StoreCursor cursor = snapshot.scan(createSeatKey(seat), end, false, false)) {
-                while (cursor.next()) {
-                    checkState(cursor.getKey().length < cursor.getValue().length);
-                }
-            }
-            requireNonNull(snapshot.get(createSeatKey(chooseSeat(choices)), false));
+            scanRows(snapshot, createSeatKey(seat), end);
+            requireNonNull(readRow(snapshot, createSeatKey(chooseSeat(choices))));
             long bookingId = choices.nextInt(9) == 0
                     ? choices.nextLong(pastBookingCount)
                     : toClientId(Math.max(0, saleIndex / 2 - choices.nextInt(100, 700)));
-            var _ = snapshot.get(createKey(BOOKINGS, bookingId), false);
+            readRow(snapshot, createKey(BOOKINGS, bookingId));
             long nextId = toClientId(saleIndex / 2 + 1);
-            var _ = snapshot.get(
+            readRow(
+                    snapshot,
                     switch (round) {
                         case 0 -> createKey(LEDGER, saleIndex);
                         case 1 -> createKey(BOOKINGS, nextId);
                         default -> createReferenceKey(nextId);
-                    },
-                    false);
+                    });
+        }
+    }
+
+    /** As on a node, a read first tries only the caches. */
+    @CanIgnoreReturnValue
+    private static byte @Nullable [] readRow(StoreSnapshot snapshot, byte[] key) {
+        try {
+            return snapshot.get(key, true);
+        } catch (CacheMissException _) {
+            return snapshot.get(key, false);
+        }
+    }
+
+    private static void scanRows(StoreSnapshot snapshot, byte[] from, byte[] to) {
+        try {
+            checkRows(snapshot.scan(from, to, false, true));
+        } catch (CacheMissException _) {
+            checkRows(snapshot.scan(from, to, false, false));
+        }
+    }
+
+    private static void checkRows(StoreCursor cursor) {
+        try (cursor) {
+            while (cursor.next()) {
+                checkState(cursor.getKey().length < cursor.getValue().length);
+            }
         }
     }
 

@@ -11,19 +11,24 @@ import java.util.TreeMap;
 
 /** Reads from Linux the CPU time of this process's threads, RocksDB's included, and the bytes that it writes. */
 final class ResourceMeter {
+    private static final int WRITTEN_BYTES_FIELD = 3;
+    private static final int READ_COUNT_FIELD = 5;
+
     private final long startNanos = System.nanoTime();
     private final Map<String, Long> startCpuNanos = readCpuNanosByThreadName();
     /** Includes threads that end before the report, such as those of subcompactions. */
     private final long startProcessCpuNanos = readProcessCpuNanos();
 
-    private final long startWrittenBytes = readWrittenBytes();
+    private final long startWrittenBytes = readIoCounter(WRITTEN_BYTES_FIELD);
+    private final long startReadCount = readIoCounter(READ_COUNT_FIELD);
 
     /** Returns the rate, and the costs per operation, since this meter was created. */
     String formatCosts(long operationCount) {
-        var text = new StringBuilder("%.0f/s, %d bytes written each; us each: total %.1f,"
+        var text = new StringBuilder("%.0f/s, %d bytes written and %.3f file reads each; us each: total %.1f,"
                 .formatted(
                         operationCount * 1e9 / (System.nanoTime() - startNanos),
-                        (readWrittenBytes() - startWrittenBytes) / operationCount,
+                        (readIoCounter(WRITTEN_BYTES_FIELD) - startWrittenBytes) / operationCount,
+                        (double) (readIoCounter(READ_COUNT_FIELD) - startReadCount) / operationCount,
                         (readProcessCpuNanos() - startProcessCpuNanos) / 1e3 / operationCount));
         readCpuNanosByThreadName().forEach((name, nanos) -> {
             double micros = (nanos - startCpuNanos.getOrDefault(name, 0L)) / 1e3 / operationCount;
@@ -51,8 +56,8 @@ final class ResourceMeter {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
-    private static long readWrittenBytes() {
-        return Long.parseLong(readField(Path.of("/proc/self/io"), 3));
+    private static long readIoCounter(int fieldIndex) {
+        return Long.parseLong(readField(Path.of("/proc/self/io"), fieldIndex));
     }
 
     private static String readField(Path file, int fieldIndex) {
