@@ -44,7 +44,7 @@ class SimulatedGrowthRollbackTest {
     void founderThatMissedTheGrowthCompletesNoQuorumWithRestoredFounders() {
         try (var test = createVersion4Cluster(3)) {
             test.cluster.getNode(2).kill();
-            test.runForMillis(1000);
+            test.simulation.awaitCommits();
             growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 2));
 
             assertFoundersWait(test, test.getNodes(0, 1, 2));
@@ -56,7 +56,7 @@ class SimulatedGrowthRollbackTest {
     void threeOfFourFoundersWaitIfTwoWereRestoredToBeforeTheFifthMember() {
         try (var test = createVersion4Cluster(4)) {
             test.cluster.getNode(2).losePower();
-            test.runForMillis(1000);
+            test.simulation.awaitCommits();
             growAndRollBack(test, test.getNodes(0, 1), provisionMembers(test, 1));
             test.cluster.getNode(3).kill();
 
@@ -69,7 +69,7 @@ class SimulatedGrowthRollbackTest {
     void replacedFounderCompletesNoQuorumWithARestoredFounder() {
         try (var test = createVersion4Cluster(3)) {
             test.cluster.getNode(2).kill();
-            test.runForMillis(1000);
+            test.simulation.awaitCommits();
             List<NodeStorage> snapshots = snapshotVolumes(test.getNodes(0, 1));
             List<Member> foundingMembers = test.cluster.findConfiguredMembers();
             List<Member> members = new ArrayList<>(foundingMembers.subList(1, 3));
@@ -129,7 +129,7 @@ class SimulatedGrowthRollbackTest {
             // The restart loads a file that lists addedMembers.
             founder.kill();
             test.cluster.startNode(founder);
-            test.runForMillis(1000);
+            test.simulation.awaitCommits();
             Runnable healAction = test.network.isolateNode(founder);
             test.runForMillis(12_000);
             growAndRollBack(test, test.getNodes(0, 1), addedMembers);
@@ -303,7 +303,7 @@ class SimulatedGrowthRollbackTest {
             List<Member> foundingMembers = test.cluster.findConfiguredMembers();
             int quorumSize = founderCount / 2 + 1;
             founders.subList(quorumSize, founderCount).forEach(SimulatedNode::losePower);
-            test.runForMillis(1000);
+            test.simulation.awaitCommits();
             growAndRollBack(test, founders.subList(0, quorumSize), provisionMembers(test, 2));
             SimulatedNode replacedNode = founders.getFirst();
             RandomGenerator random = test.scheduler.getRandom();
@@ -338,7 +338,7 @@ class SimulatedGrowthRollbackTest {
             List<SimulatedNode> nodes = test.getNodes(0, 1, 2);
             List<Member> members = test.cluster.findConfiguredMembers().subList(0, 3);
             test.cluster.getNode(3).kill();
-            test.runForMillis(1000);
+            test.simulation.awaitCommits();
             changeMembers(test, members);
             nodes.forEach(SimulatedNode::losePower);
             nodes.forEach(test.cluster::startNode);
@@ -428,9 +428,11 @@ class SimulatedGrowthRollbackTest {
                     Stream.concat(test.cluster.findConfiguredMembers().stream(), Stream.of(member))
                             .toList());
         }
+        long startNanos = test.scheduler.getNowNanos();
         test.simulation.awaitCondition(
-                "every added member is in a view", () -> addedNodes.stream().allMatch(SimulatedNode::isPrimary));
-        test.runForMillis(100);
+                "every added member commits",
+                () -> addedNodes.stream()
+                        .allMatch(node -> test.simulation.getWorkload().hasCommittedSince(node, startNanos)));
         return addedNodes;
     }
 
