@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param throttled whether admission control is slowing broadcasts because a quorum applies too slowly
  * @param removedMembers members that are no longer configured, but vote and serve until every newcomer has a vote
  * @param quorumRule whether the votes of a set of member ids are a majority of both the voters and their weight
+ * @param supersededIds the members of which a process may serve whose progress is not the reported one
  */
 public record GroupStatus(
         long clusterId,
@@ -34,7 +35,8 @@ public record GroupStatus(
         List<MemberStatus> members,
         List<MemberStatus> removedMembers,
         Predicate<Set<Integer>> quorumRule,
-        List<LearnerStatus> learners) {
+        List<LearnerStatus> learners,
+        Set<Integer> supersededIds) {
 
     /** Returns the members that may serve clients and apply commits. */
     public List<MemberStatus> listAllMembers() {

@@ -290,7 +290,17 @@ public record Membership(
     }
 
     public Membership withVoterHistory(VoterHistory history) {
-        return withEvidence(new RollbackEvidence(evidence.generations(), evidence.epochStarts(), history));
+        return withEvidence(new RollbackEvidence(
+                evidence.generations(), evidence.epochStarts(), history, evidence.supersededMask()));
+    }
+
+    /** Below cluster version 5 every statement has a barrier, and nothing is recorded. */
+    public Membership withSupersededMask(long memberMask) {
+        return withEvidence(new RollbackEvidence(
+                evidence.generations(),
+                evidence.epochStarts(),
+                evidence.voterHistory(),
+                clusterVersion >= VersionRange.VERSION_5 ? memberMask : 0));
     }
 
     /** Starts the waiver of the growth limit, or ends it. Below cluster version 5 there is no limit to waive. */

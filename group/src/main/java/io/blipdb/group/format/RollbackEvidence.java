@@ -11,10 +11,15 @@ import java.util.List;
  * @param generations the voters' {@link Metadata#generation}, where that is not the first
  * @param epochStarts the earliest known committed positions of the last epochs, in ascending order
  * @param voterHistory recorded from cluster version 5 on
+ * @param supersededMask the members, one bit per id, whose session a process on another disk or machine has ended less than
+ *     the eviction timeout ago, so that the previous process may still serve; recorded from cluster version 5 on
  */
 public record RollbackEvidence(
-        List<DiskGeneration> generations, List<LogPosition> epochStarts, VoterHistory voterHistory) {
-    public static final RollbackEvidence EMPTY = new RollbackEvidence(List.of(), List.of(), VoterHistory.EMPTY);
+        List<DiskGeneration> generations,
+        List<LogPosition> epochStarts,
+        VoterHistory voterHistory,
+        long supersededMask) {
+    public static final RollbackEvidence EMPTY = new RollbackEvidence(List.of(), List.of(), VoterHistory.EMPTY, 0);
 
     /** The membership is part of every delivery position, so its size is bounded. */
     public static final int MAX_EPOCH_COUNT = 32;
@@ -47,7 +52,7 @@ public record RollbackEvidence(
         return 2 * Integer.BYTES
                 + generations.size() * GENERATION_BYTES
                 + epochStarts.size() * LogPosition.SIZE_BYTES
-                + (hasVoterHistory(clusterVersion) ? voterHistory.getSizeBytes() : 0);
+                + (hasVoterHistory(clusterVersion) ? voterHistory.getSizeBytes() + Long.BYTES : 0);
     }
 
     void writeTo(ByteBuffer target, int clusterVersion) {
@@ -60,6 +65,7 @@ public record RollbackEvidence(
         Buffers.writeList(target, epochStarts, start -> start.writeTo(target));
         if (hasVoterHistory(clusterVersion)) {
             voterHistory.writeTo(target);
+            target.putLong(supersededMask);
         }
     }
 
@@ -67,7 +73,8 @@ public record RollbackEvidence(
         return new RollbackEvidence(
                 Buffers.readList(source, () -> new DiskGeneration(source.get(), source.getLong(), source.getLong())),
                 Buffers.readList(source, () -> LogPosition.readFrom(source)),
-                hasVoterHistory(clusterVersion) ? VoterHistory.readFrom(source) : VoterHistory.EMPTY);
+                hasVoterHistory(clusterVersion) ? VoterHistory.readFrom(source) : VoterHistory.EMPTY,
+                hasVoterHistory(clusterVersion) ? source.getLong() : 0);
     }
 
     static boolean hasVoterHistory(int clusterVersion) {

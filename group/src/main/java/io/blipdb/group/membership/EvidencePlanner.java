@@ -27,7 +27,10 @@ final class EvidencePlanner {
     /** The sequencer must have committed an entry of its epoch, so that all epoch starts in its log are committed. */
     RollbackEvidence planEvidence(Membership membership) {
         return new RollbackEvidence(
-                planGenerations(membership), planEpochStarts(membership.evidence()), membership.getVoterHistory());
+                planGenerations(membership),
+                planEpochStarts(membership.evidence()),
+                membership.getVoterHistory(),
+                membership.evidence().supersededMask());
     }
 
     private List<DiskGeneration> planGenerations(Membership membership) {

@@ -33,6 +33,7 @@ public final class MembershipPlanner {
     private final GrowthLimiter growthLimiter;
     private final EvidencePlanner evidencePlanner;
     private final LearnerPlanner learnerPlanner;
+    private final SupersessionPlanner supersessionPlanner;
     private final ConditionTimer settleTimer;
 
     public MembershipPlanner(NodeContext context, Sequencer sequencer, LearnerPlanner learnerPlanner) {
@@ -44,6 +45,7 @@ public final class MembershipPlanner {
         this.growthLimiter = new GrowthLimiter(context);
         this.voterPlanner = new VoterPlanner(context, growthLimiter);
         this.evidencePlanner = new EvidencePlanner(context);
+        this.supersessionPlanner = new SupersessionPlanner(context);
         this.settleTimer = new ConditionTimer(context.clock());
     }
 
@@ -56,6 +58,9 @@ public final class MembershipPlanner {
     }
 
     public void onTick() {
+        if (replica.getRole() != Role.SEQUENCER) {
+            supersessionPlanner.resetTimers();
+        }
         if (!mayAppend()) {
             settleTimer.reset();
             growthLimiter.resetTimer();
@@ -84,6 +89,10 @@ public final class MembershipPlanner {
         VoterSet current = membership.voterSets().getLast();
         if (membership.isJoint()) {
             return growthLimiter.planAfterJoint(membership);
+        }
+        Membership withSuperseded = membership.withSupersededMask(supersessionPlanner.planMask(membership));
+        if (!withSuperseded.equals(membership)) {
+            return withSuperseded;
         }
         int newestVersion = context.config().versions().newest();
         if (membership.clusterVersion() < newestVersion && isViewUpgraded(membership, newestVersion)) {

@@ -8,6 +8,7 @@ import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.format.Session;
 import io.blipdb.group.format.Status;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.NodeContext;
@@ -173,10 +174,14 @@ public final class Election {
         if (membership.clusterId() == Membership.NO_CLUSTER) {
             membership = membership.withClusterId(context.generateId()).withClusterVersion(peers.findFoundingVersion());
         }
-        return membership.withVoterSets(membership.voterSets().stream()
-                .map(set -> set.mapVoters(voter ->
-                        voter.withIncarnation(peers.getPeer(voter.memberId()).getIncarnation())))
-                .toList());
+        long supersededMask = peers.createMask(peer -> !peers.isVoter(peer)
+                && replica.getMembership().getSession(peer.getId()).sessionId() != Session.NONE);
+        return membership
+                .withSupersededMask(membership.evidence().supersededMask() | supersededMask)
+                .withVoterSets(membership.voterSets().stream()
+                        .map(set -> set.mapVoters(voter -> voter.withIncarnation(
+                                peers.getPeer(voter.memberId()).getIncarnation())))
+                        .toList());
     }
 
     private void startEpoch(byte[] firstPayload) {

@@ -33,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -103,7 +104,8 @@ public final class ProtocolGroup implements Group, HostedProtocol {
                 members,
                 List.of(),
                 _ -> false,
-                List.of());
+                List.of(),
+                Set.of());
     }
 
     @Override

@@ -9,13 +9,17 @@ import io.blipdb.group.View;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LearnerMessage.LearnerProgress;
 import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Session;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes {@link GroupStatus} for other threads, and reports its changes to the consumer and as events. */
@@ -152,7 +156,26 @@ final class StatusPublisher {
                 context.peers().createQuorumRule(),
                 membership.roster().learners().stream()
                         .map(learner -> createLearnerStatus(learner, progress))
-                        .toList());
+                        .toList(),
+                findSupersededIds());
+    }
+
+    /** The report of a process outside the view precedes the entry with which the sequencer classifies it. */
+    private Set<Integer> findSupersededIds() {
+        Membership delivered = parts.deliverer().getMembership();
+        return IntStream.range(0, Member.ID_LIMIT)
+                .filter(id -> {
+                    long sessionId = delivered.getSession(id).sessionId();
+                    return (delivered.evidence().supersededMask() & (1L << id)) != 0
+                            || (sessionId != Session.NONE
+                                    && sessionId
+                                            != context.peers()
+                                                    .getPeer(id)
+                                                    .getStatus()
+                                                    .sessionId());
+                })
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private GroupStatus.MemberStatus createMemberStatus(Member member) {

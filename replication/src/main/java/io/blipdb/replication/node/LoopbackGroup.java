@@ -15,6 +15,7 @@ import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,8 @@ final class LoopbackGroup implements Group {
                 List.of(memberStatus),
                 List.of(),
                 memberIds -> memberIds.contains(MEMBER.id()),
-                List.of());
+                List.of(),
+                Set.of());
     }
 
     private void deliver(Delivery delivery) {

@@ -41,9 +41,10 @@ final class ViewProgress {
 
     boolean isAppliedByView(long seqno) {
         GroupStatus status = group.getStatus();
-        return IntStream.range(0, Member.NODE_ID_LIMIT)
-                .filter(memberId -> memberId != group.getLocalMemberId() && mayServeClients(memberId, status))
-                .allMatch(memberId -> hasApplied(memberId, seqno, status));
+        return status.supersededIds().isEmpty()
+                && IntStream.range(0, Member.NODE_ID_LIMIT)
+                        .filter(memberId -> memberId != group.getLocalMemberId() && mayServeClients(memberId, status))
+                        .allMatch(memberId -> hasApplied(memberId, seqno, status));
     }
 
     void handleMessage(int senderId, byte[] payload) {
@@ -51,11 +52,17 @@ final class ViewProgress {
         byte type = message.get();
         long seqno = message.getLong();
         if (type == REQUEST) {
-            var _ = appliedState
-                    .awaitSeqno(seqno, controlExecutor)
-                    .thenRun(() -> sendMessage(senderId, CONFIRMATION, seqno));
+            var _ = appliedState.awaitSeqno(seqno, controlExecutor).thenRun(() -> sendConfirmation(senderId, seqno));
         } else {
             confirmedSeqnoByMemberId.merge(senderId, seqno, Math::max);
+        }
+    }
+
+    /** A confirmation names only the member, so it must not come from a process that has, or may have, a predecessor. */
+    private void sendConfirmation(int memberId, long seqno) {
+        GroupStatus status = group.getStatus();
+        if (status.primary() && !status.supersededIds().contains(group.getLocalMemberId())) {
+            sendMessage(memberId, CONFIRMATION, seqno);
         }
     }
 

@@ -238,7 +238,8 @@ public final class FakeGroup implements Group {
                 members,
                 List.of(),
                 memberIds -> voters.isQuorum(voter -> memberIds.contains(voter.memberId())),
-                List.of());
+                List.of(),
+                Set.of());
     }
 
     private void deliverEntries() {

@@ -129,6 +129,7 @@ class ArchiveCoverageTest {
                 members,
                 List.of(),
                 _ -> true,
-                List.of());
+                List.of(),
+                Set.of());
     }
 }

@@ -8,6 +8,7 @@ import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ActivityCounterTest {
@@ -68,6 +69,7 @@ class ActivityCounterTest {
                 List.of(peer),
                 List.of(),
                 _ -> true,
-                List.of());
+                List.of(),
+                Set.of());
     }
 }
