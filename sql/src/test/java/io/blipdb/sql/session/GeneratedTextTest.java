@@ -49,7 +49,8 @@ class GeneratedTextTest {
                 "ISNULL(DATE(CONCAT('20260102T03040', id, 'Z')))",
                 "1 - ISNULL(TIMEDIFF(CONCAT('2026-01-02T03:04:0', id), TIMESTAMP '2026-01-02 03:00:00'))",
                 "HOUR(CONCAT('20260102T0', id, '0405'))",
-                "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id"
+                "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id",
+"ADDTIME(MAKEDATE(2026, id), CAST(MAKEDATE(2026, id) + INTERVAL 1 HOUR AS TIME)) = '2026-01-01 01:00:00'"
             })
     void storedExpressionHasTheResultOfAQuery(String expression) {
         client.execute("""
@@ -80,5 +81,14 @@ class GeneratedTextTest {
 
         assertThat(client.queryRow("SELECT * FROM sale")).isEqualTo("0|0.00|2024-01-02 05:00:00|2024-01-01");
         assertThat(client.queryRow("SHOW CREATE TABLE sale")).isEqualTo(definition);
+    }
+
+    @Test
+    void storedExpressionRefusesADateAsTheAmountOfAddTime() {
+        String expression = "ISNULL(ADDTIME(MAKEDATE(2026, id), MAKEDATE(2026, id) + INTERVAL 1 HOUR))";
+
+        assertThat(client.getErrorNumber("SELECT %s FROM (SELECT 1 id) sale".formatted(expression))).isEqualTo(1235);
+        client.execute("CREATE TABLE sale (id INT, result INT AS (%s))".formatted(expression));
+assertThat(client.getErrorNumber("INSERT INTO sale (id) VALUES (1)")).isEqualTo(1235);
     }
 }

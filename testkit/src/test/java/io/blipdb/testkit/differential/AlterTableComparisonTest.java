@@ -1,5 +1,6 @@
 package io.blipdb.testkit.differential;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -102,5 +103,37 @@ class AlterTableComparisonTest {
             TEMPORARY TABLE | CREATE INDEX by_n ON t (n)""")
     void changeReportsTheRowsOfATableCopy(String kind, String statement) throws Exception {
         servers.assertSameResult("CREATE %s t (n INT);\nINSERT INTO t VALUES (1), (2);\n%s".formatted(kind, statement));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TABLE           | ADD PRIMARY KEY (n)
+            TABLE           | MODIFY n INT NOT NULL
+            TABLE           | MODIFY n INT, ADD PRIMARY KEY (n)
+            TABLE           | MODIFY n BIGINT, ADD PRIMARY KEY (n)
+            TABLE           | MODIFY m BIGINT, ADD PRIMARY KEY (n)
+            TABLE           | MODIFY n BIGINT NOT NULL
+            TABLE           | MODIFY n INT NOT NULL, ADD CHECK (m > 0)
+            TEMPORARY TABLE | ADD PRIMARY KEY (n)
+            TEMPORARY TABLE | MODIFY n INT NOT NULL""")
+    void nullInANotNullColumnGivesTheErrorOfMySql(String kind, String action) throws Exception {
+        servers.assertSameResult("""
+                CREATE %s t (n INT, m INT);
+                INSERT INTO t VALUES (1, 1), (NULL, 2);
+                ALTER TABLE t %s""".formatted(kind, action));
+    }
+
+    @Test
+    void virtualColumnBecomesStoredAlthoughMySqlRefusesThat() throws Exception {
+        String alter = """
+                CREATE TABLE seat (a INT, b INT AS (a));
+                INSERT INTO seat (a) VALUES (7);
+                ALTER TABLE seat MODIFY b INT AS (a) STORED""";
+
+        assertThat(servers.executeOnMySql(alter)).isEqualTo("error 3106");
+        assertThat(servers.executeOnNode(alter + """
+                        ;
+                        SELECT b, extra FROM seat, information_schema.columns
+                        WHERE table_schema = DATABASE() AND column_name = 'b'""")).isEqualTo("[7, STORED GENERATED]");
     }
 }

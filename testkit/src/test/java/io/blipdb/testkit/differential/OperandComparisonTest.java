@@ -165,6 +165,22 @@ class OperandComparisonTest {
                 .isEqualTo("error 1267");
     }
 
+    /** MySQL stores the digits of a DOUBLE unless its plan has a temporary table. */
+    @Test
+    void computedFloatIsStoredWithTheDigitsOfAFloat() throws Exception {
+        String script = """
+                CREATE TABLE seat (weight FLOAT);
+                INSERT INTO seat VALUES (0.1);
+                CREATE TABLE report (note TEXT);
+                INSERT INTO report SELECT %s COALESCE(weight, 0) FROM seat;
+                SELECT note FROM report""";
+
+        assertThat(servers.executeOnMySql(script.formatted(""))).isEqualTo("[0.10000000149011612]");
+        assertThat(servers.executeOnNode(script.formatted("")))
+                .isEqualTo(servers.executeOnMySql(script.formatted("SQL_BUFFER_RESULT")))
+                .isEqualTo("[0.1]");
+    }
+
     /** MySQL pads such a parameter to 30 digits. */
     @Test
     void groupConcatGivesAParameterTheCommonScale() throws Exception {
@@ -190,4 +206,6 @@ class OperandComparisonTest {
         return script.replaceFirst(
                 "(.*\\?.*) USING (.*)", "SET @value = $2; PREPARE query FROM \"$1\"; EXECUTE query USING @value");
     }
+
+
 }

@@ -104,7 +104,7 @@ final class BatchExecutor {
                     return writer.isBackfilled(snapshot, key, value) ? 0 : backfillRow(transaction, writer, key, value);
                 }
                 plan.getValidator()
-                        .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value), true);
+                        .validateStoredRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
                 return 0;
             });
         }

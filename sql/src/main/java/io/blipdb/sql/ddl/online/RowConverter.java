@@ -140,7 +140,7 @@ public final class RowConverter {
         }
         for (IndexPart part : target.getPrimaryIndex().parts()) {
             if (row[part.columnPosition()] == null) {
-                throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
+                throw NullValues.createError(source, target, target.getColumns().get(part.columnPosition()));
             }
         }
         for (ResolvedForeignKey key : keptKeys) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.ColumnMask;
@@ -28,6 +29,8 @@ final class RowValidator {
     private final ValueComparison comparison;
     private final EvaluationContext context;
     private final long columnMask;
+ private final Table source;
+ private final Table target;
 
     RowValidator(
             Table source,
@@ -38,7 +41,7 @@ final class RowValidator {
         SchemaChange change = requireNonNull(source.getPendingChange());
         boolean isMigration = change.isMigration();
         this.comparison = new ValueComparison(source, target, change);
-        this.foreignKeys = foreignKeys;
+        this.source = source; this.target = target; this.foreignKeys = foreignKeys;
         this.context = context;
         List<Integer> nullableSlots = source.getColumns().stream()
                 .filter(Column::nullable)
@@ -79,11 +82,15 @@ final class RowValidator {
         return foreignKeys;
     }
 
-    void validateRow(Transaction transaction, @Nullable Object[] row, boolean checksForeignKeys) {
+    /** Validates a row that the change's own scan has found. */
+void validateStoredRow(Transaction transaction, @Nullable Object[] row) {
+findNullPosition(row).ifPresent(position -> {
+throw NullValues.createError(source, target, target.getColumns().get(position));});
+validateRow(transaction, row, true);
+}
 
-        if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
-            throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
-        }
+void validateRow(Transaction transaction, @Nullable Object[] row, boolean checksForeignKeys) {
+if (findNullPosition(row).isPresent()) { throw new SqlException(ErrorCode.INVALID_USE_OF_NULL); }
         violationsByCheck.forEach((check, violation) -> {
             if (violation.isTrue(row, context)) {
                 throw check.createViolation();
@@ -94,4 +101,6 @@ final class RowValidator {
         }
         comparison.verifyRow(row);
     }
+
+private OptionalInt findNullPosition(@Nullable Object[] row) { return notNullPositions.stream().filter(position -> row[position] == null).findFirst(); }
 }

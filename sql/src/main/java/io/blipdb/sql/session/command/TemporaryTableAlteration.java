@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.command;
 
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.ddl.online.NullValues;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
@@ -78,11 +80,7 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
                 context.countKeyedRow();
                 @Nullable
                 Object[] row = converter.convertRow(snapshot, source.getLayout().decodeRow(value), null);
-                if (rules.getColumns().stream()
-                        .anyMatch(column -> row[column.getPosition()] == null
-                                && !column.getColumn().nullable())) {
-                    throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
-                }
+                for (ColumnWriter column : rules.getColumns()) { if (row[column.getPosition()] == null && !column.getColumn().nullable()) { throw NullValues.createError(source, target, column.getColumn()); } }
                 rules.completeRow(row, writeContext);
                 rules.checkPartition(row, writeContext);
                 writeRow(target, row, store, context);
