@@ -50,7 +50,7 @@ class GeneratedTextTest {
                 "1 - ISNULL(TIMEDIFF(CONCAT('2026-01-02T03:04:0', id), TIMESTAMP '2026-01-02 03:00:00'))",
                 "HOUR(CONCAT('20260102T0', id, '0405'))",
                 "(TIMESTAMP('2026-01-02T03:04:05.5') LIKE '%.5') * id",
-"ADDTIME(MAKEDATE(2026, id), CAST(MAKEDATE(2026, id) + INTERVAL 1 HOUR AS TIME)) = '2026-01-01 01:00:00'"
+                "ADDTIME(MAKEDATE(2026, id), CAST(MAKEDATE(2026, id) + INTERVAL 1 HOUR AS TIME)) = '2026-01-01 01:00:00'"
             })
     void storedExpressionHasTheResultOfAQuery(String expression) {
         client.execute("""
@@ -87,8 +87,9 @@ class GeneratedTextTest {
     void storedExpressionRefusesADateAsTheAmountOfAddTime() {
         String expression = "ISNULL(ADDTIME(MAKEDATE(2026, id), MAKEDATE(2026, id) + INTERVAL 1 HOUR))";
 
-        assertThat(client.getErrorNumber("SELECT %s FROM (SELECT 1 id) sale".formatted(expression))).isEqualTo(1235);
+        assertThat(client.getErrorNumber("SELECT %s FROM (SELECT 1 id) sale".formatted(expression)))
+                .isEqualTo(1235);
         client.execute("CREATE TABLE sale (id INT, result INT AS (%s))".formatted(expression));
-assertThat(client.getErrorNumber("INSERT INTO sale (id) VALUES (1)")).isEqualTo(1235);
+        assertThat(client.getErrorNumber("INSERT INTO sale (id) VALUES (1)")).isEqualTo(1235);
     }
 }

@@ -206,6 +206,4 @@ class OperandComparisonTest {
         return script.replaceFirst(
                 "(.*\\?.*) USING (.*)", "SET @value = $2; PREPARE query FROM \"$1\"; EXECUTE query USING @value");
     }
-
-
 }

@@ -104,7 +104,8 @@ final class BatchExecutor {
                     return writer.isBackfilled(snapshot, key, value) ? 0 : backfillRow(transaction, writer, key, value);
                 }
                 plan.getValidator()
-                        .validateStoredRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
+                        .validateStoredRow(
+                                snapshot, plan.getTarget().getLayout().decodeRow(value));
                 return 0;
             });
         }

@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.ColumnMask;
@@ -19,6 +18,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a row of the target definition against the constraints that the old definition did not guarantee. */
@@ -29,8 +29,8 @@ final class RowValidator {
     private final ValueComparison comparison;
     private final EvaluationContext context;
     private final long columnMask;
- private final Table source;
- private final Table target;
+    private final Table source;
+    private final Table target;
 
     RowValidator(
             Table source,
@@ -41,7 +41,9 @@ final class RowValidator {
         SchemaChange change = requireNonNull(source.getPendingChange());
         boolean isMigration = change.isMigration();
         this.comparison = new ValueComparison(source, target, change);
-        this.source = source; this.target = target; this.foreignKeys = foreignKeys;
+        this.source = source;
+        this.target = target;
+        this.foreignKeys = foreignKeys;
         this.context = context;
         List<Integer> nullableSlots = source.getColumns().stream()
                 .filter(Column::nullable)
@@ -83,14 +85,17 @@ final class RowValidator {
     }
 
     /** Validates a row that the change's own scan has found. */
-void validateStoredRow(Transaction transaction, @Nullable Object[] row) {
-findNullPosition(row).ifPresent(position -> {
-throw NullValues.createError(source, target, target.getColumns().get(position));});
-validateRow(transaction, row, true);
-}
+    void validateStoredRow(Transaction transaction, @Nullable Object[] row) {
+        findNullPosition(row).ifPresent(position -> {
+            throw NullValues.createError(source, target, target.getColumns().get(position));
+        });
+        validateRow(transaction, row, true);
+    }
 
-void validateRow(Transaction transaction, @Nullable Object[] row, boolean checksForeignKeys) {
-if (findNullPosition(row).isPresent()) { throw new SqlException(ErrorCode.INVALID_USE_OF_NULL); }
+    void validateRow(Transaction transaction, @Nullable Object[] row, boolean checksForeignKeys) {
+        if (findNullPosition(row).isPresent()) {
+            throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
+        }
         violationsByCheck.forEach((check, violation) -> {
             if (violation.isTrue(row, context)) {
                 throw check.createViolation();
@@ -102,5 +107,9 @@ if (findNullPosition(row).isPresent()) { throw new SqlException(ErrorCode.INVALI
         comparison.verifyRow(row);
     }
 
-private OptionalInt findNullPosition(@Nullable Object[] row) { return notNullPositions.stream().filter(position -> row[position] == null).findFirst(); }
+    private OptionalInt findNullPosition(@Nullable Object[] row) {
+        return notNullPositions.stream()
+                .filter(position -> row[position] == null)
+                .findFirst();
+    }
 }

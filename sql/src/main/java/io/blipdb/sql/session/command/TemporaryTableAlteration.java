@@ -1,7 +1,5 @@
 package io.blipdb.sql.session.command;
 
-import io.blipdb.sql.executor.write.table.ColumnWriter;
-import io.blipdb.sql.ddl.online.NullValues;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
@@ -10,6 +8,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableLayout;
 import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.ddl.online.NullValues;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.table.ConditionalActions;
 import io.blipdb.sql.ddl.table.TableAlteration;
@@ -18,6 +17,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.RowRules;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.parser.tree.AlterAction;
@@ -80,7 +80,11 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
                 context.countKeyedRow();
                 @Nullable
                 Object[] row = converter.convertRow(snapshot, source.getLayout().decodeRow(value), null);
-                for (ColumnWriter column : rules.getColumns()) { if (row[column.getPosition()] == null && !column.getColumn().nullable()) { throw NullValues.createError(source, target, column.getColumn()); } }
+                for (ColumnWriter column : rules.getColumns()) {
+                    if (row[column.getPosition()] == null && !column.getColumn().nullable()) {
+                        throw NullValues.createError(source, target, column.getColumn());
+                    }
+                }
                 rules.completeRow(row, writeContext);
                 rules.checkPartition(row, writeContext);
                 writeRow(target, row, store, context);
