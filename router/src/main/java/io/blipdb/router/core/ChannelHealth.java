@@ -14,12 +14,17 @@ final class ChannelHealth {
     /** One long stall must not outweigh many good samples. */
     private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Bounds what an outage of all channels adds to the timeout of one that stays silent. */
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Queue<Long> pendingPingNanos = new ArrayDeque<>();
     private Heartbeat heartbeat = new Heartbeat(true, false, 0, 0, 0);
     private long heartbeatCount;
     private long barrierWaitNanos;
     private double latencyNanos;
+    private long burstNanos;
     private boolean isPrimary;
+    private boolean hasCompletedBarrier;
 
     /** How many of the pending pings precede the node's latest accepted connection. */
     private int pingCountBeforeReconnection;
@@ -46,6 +51,7 @@ final class ChannelHealth {
         barrierWaitNanos = Math.min(heartbeat.pendingBarrierNanos(), newHeartbeat.pendingBarrierNanos());
         heartbeat = newHeartbeat;
         heartbeatCount++;
+        hasCompletedBarrier |= heartbeat.pendingBarrierNanos() == 0;
         pingCountBeforeReconnection = Math.max(0, pingCountBeforeReconnection - 1);
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
@@ -71,6 +77,26 @@ final class ChannelHealth {
     long getPingWaitNanos(long nowNanos) {
         Long oldestNanos = pendingPingNanos.peek();
         return oldestNanos == null ? 0 : nowNanos - oldestNanos;
+    }
+
+    /** Called at each tick with the ping wait of the best channel. */
+    void recordCommonWait(long commonWaitNanos, long nowNanos) {
+        burstNanos = Math.min(Math.clamp(commonWaitNanos, burstNanos, MAX_BURST_NANOS), getPingWaitNanos(nowNanos));
+    }
+
+    /**
+     * Returns the part of the current ping wait for which all channels were waiting at once. Nodes finish such a burst at
+     * different times, and moving sessions to the first would make that one lag in turn.
+     */
+    long getBurstNanos() {
+        return burstNanos;
+    }
+
+    /** Returns whether the node has reported the end of a barrier since the previous call. */
+    boolean pollBarrierCompletion() {
+        boolean hasCompleted = hasCompletedBarrier;
+        hasCompletedBarrier = false;
+        return hasCompleted;
     }
 
     long getBarrierWaitNanos() {

@@ -2,6 +2,7 @@ package io.blipdb.router.core;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Marks the channels that lag. A channel is judged only against the best one, so a pause of the router, an overload of
@@ -13,20 +14,10 @@ final class FailureDetector {
     /** The timeout grows by this multiple of the usual latency, which varies more under load. */
     private static final int LATENCY_MULTIPLE = 2;
 
-    /** Bounds what an outage of all channels adds to the next failover. */
-    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** What remains of a burst after a tick, so that it halves in about a second. */
-    private static final double BURST_DECAY_FACTOR = 255.0 / 256;
-
-    /**
-     * The longest recent time for which all channels were waiting at once. Nodes finish such a burst at different times, and
-     * moving sessions to the first would make that one lag in turn.
-     */
-    private long burstNanos;
+    private FailureDetector() {}
 
     /** Called at each tick. */
-    void markLaggingChannels(List<NodeChannel> channels, long nowNanos) {
+    static void markLaggingChannels(List<NodeChannel> channels, long nowNanos) {
         List<ChannelHealth> candidates = channels.stream()
                 .filter(channel -> channel.isOpen() && channel.getHealth().isPrimary())
                 .map(NodeChannel::getHealth)
@@ -42,21 +33,30 @@ final class FailureDetector {
                 .mapToLong(health -> health.getPingWaitNanos(nowNanos))
                 .min()
                 .orElseThrow();
-        burstNanos = Math.clamp(minPingWaitNanos, (long) (burstNanos * BURST_DECAY_FACTOR), MAX_BURST_NANOS);
-        long timeoutNanos =
-                BASE_TIMEOUT_NANOS + LATENCY_MULTIPLE * Math.max(latencies[(latencies.length - 1) / 2], burstNanos);
-        long pingLimitNanos = timeoutNanos + minPingWaitNanos;
+        long medianLatencyNanos = latencies[(latencies.length - 1) / 2];
+        long timeoutNanos = computeTimeoutNanos(medianLatencyNanos);
         // A silent node's last report says nothing about its barrier now.
         long barrierLimitNanos = timeoutNanos
                 + candidates.stream()
-                        .filter(health -> health.getPingWaitNanos(nowNanos) <= pingLimitNanos)
+                        .filter(health -> health.getPingWaitNanos(nowNanos) <= timeoutNanos + minPingWaitNanos)
                         .mapToLong(health -> health.getBarrierWaitNanos() + health.getPingWaitNanos(nowNanos))
                         .min()
                         .orElseThrow();
+        Predicate<ChannelHealth> exceedsLimit = health -> health.getBarrierWaitNanos() > barrierLimitNanos
+                || health.getPingWaitNanos(nowNanos)
+                        > minPingWaitNanos + computeTimeoutNanos(Math.max(medianLatencyNanos, health.getBurstNanos()));
+        channels.forEach(channel -> channel.getHealth().recordCommonWait(minPingWaitNanos, nowNanos));
+        boolean hasAlternative = channels.stream()
+                .anyMatch(channel -> channel.isOpen() && !channel.isFailing() && !exceedsLimit.test(channel.getHealth()));
         for (NodeChannel channel : channels) {
-            ChannelHealth health = channel.getHealth();
-            channel.setLagging(health.getPingWaitNanos(nowNanos) > pingLimitNanos
-                    || health.getBarrierWaitNanos() > barrierLimitNanos);
+            // The sessions that have left slow the other nodes, which raises the limits but is no recovery of this one.
+            boolean hasProgressed = channel.getHealth().pollBarrierCompletion();
+            channel.setLagging(
+                    exceedsLimit.test(channel.getHealth()) || (channel.isLagging() && hasAlternative && !hasProgressed));
         }
+    }
+
+    private static long computeTimeoutNanos(long usualWaitNanos) {
+        return BASE_TIMEOUT_NANOS + LATENCY_MULTIPLE * usualWaitNanos;
     }
 }

@@ -135,6 +135,10 @@ final class NodeChannel implements FrameListener {
         return !health.isPrimary() || health.isSilenceExpired(evictionTimeoutNanos, router.getNowNanos());
     }
 
+    boolean isLagging() {
+        return isLagging;
+    }
+
     void setLagging(boolean lagging) {
         if (!isLagging) {
             lagStartNanos = router.getNowNanos();

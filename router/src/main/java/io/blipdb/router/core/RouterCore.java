@@ -52,9 +52,6 @@ public final class RouterCore {
     /** Chooses the member that orders a fence while the pool has no healthy node. */
     private final Balancer controlBalancer;
 
-    private final FailureDetector detector = new FailureDetector();
-    private final FailureDetector controlDetector = new FailureDetector();
-
     private final SessionMemory memory;
     private final Set<RoutedSession> waitingSessions = new LinkedHashSet<>();
     private final long[] counters = new long[RouterCounter.values().length];
@@ -94,8 +91,8 @@ public final class RouterCore {
         readClock();
         pool.maintainChannels(nowNanos);
         List<NodeChannel> channels = pool.getChannels();
-        assessChannels(pool.listPooledChannels(), detector, balancer);
-        assessChannels(pool.listControlChannels(), controlDetector, controlBalancer);
+        assessChannels(pool.listPooledChannels(), balancer);
+        assessChannels(pool.listControlChannels(), controlBalancer);
         if (hasHealthyChannel()) {
             channels.forEach(RouterCore::evacuateChannel);
         }
@@ -223,8 +220,8 @@ public final class RouterCore {
     }
 
     /** Each channel is judged only against the others of {@code channels}, so a busy pool is not taken for a failed one. */
-    private void assessChannels(List<NodeChannel> channels, FailureDetector failureDetector, Balancer target) {
-        failureDetector.markLaggingChannels(channels, nowNanos);
+    private void assessChannels(List<NodeChannel> channels, Balancer target) {
+        FailureDetector.markLaggingChannels(channels, nowNanos);
         target.updateWeights(channels, nowNanos);
     }
 

@@ -126,6 +126,42 @@ class BalancingTest {
     }
 
     @Test
+    void burstDoesNotDelayTheFailoverOfANodeThatHasFinishedIt() {
+        pauseAndResume(nodes, Duration.ofMillis(300));
+        runFor(Duration.ofMillis(20));
+
+        nodes.get(1).isPaused = true;
+        runFor(Duration.ofMillis(150));
+
+        assertThat(countSessions(1)).isZero();
+    }
+
+    /** The sessions of a lost zone cause such a burst on the other nodes. */
+    @Test
+    void silentNodeStaysUnhealthyDuringABurstOfTheOthers() {
+        nodes.get(1).isPaused = true;
+        runFor(Duration.ofMillis(80));
+
+        pauseAndResume(List.of(nodes.get(0), nodes.get(2)), Duration.ofMillis(150));
+
+        assertThat(core.getStatus().channels().get(1).isHealthy()).isFalse();
+        assertThat(countSessions(1)).isZero();
+    }
+
+    @Test
+    void nodeWithoutBarriersStaysUnhealthyWhileThoseOfTheOthersAreSlow() {
+        nodes.get(1).pendingBarrierNanos = Duration.ofMillis(150).toNanos();
+        runFor(Duration.ofMillis(50));
+
+        nodes.get(0).pendingBarrierNanos = Duration.ofMillis(120).toNanos();
+        nodes.get(2).pendingBarrierNanos = Duration.ofMillis(120).toNanos();
+        runFor(Duration.ofMillis(50));
+
+        assertThat(core.getStatus().channels().get(1).isHealthy()).isFalse();
+        assertThat(countSessions(1)).isZero();
+    }
+
+    @Test
     void stallsOfOneNodeDoNotDelayTheFailoverOfAnother() {
         nodes.get(2).isPaused = true;
         runFor(Duration.ofMillis(300));
@@ -164,6 +200,12 @@ class BalancingTest {
         }
     }
 
+    private void pauseAndResume(List<FakeNode> pausedNodes, Duration duration) {
+        pausedNodes.forEach(node -> node.isPaused = true);
+        runFor(duration);
+        pausedNodes.forEach(node -> node.isPaused = false);
+    }
+
     private int countSessions(int nodeIndex) {
         return core.getStatus().channels().stream()
                 .filter(channel -> channel.nodeName().equals("node" + nodeIndex))
@@ -179,6 +221,7 @@ class BalancingTest {
     private final class FakeNode {
         private final Queue<Runnable> replies = new ArrayDeque<>();
         private long barrierNanos = Duration.ofMillis(2).toNanos();
+        private long pendingBarrierNanos;
         private long uptimeNanos = Duration.ofHours(1).toNanos();
         private boolean isPaused;
 
@@ -198,7 +241,7 @@ class BalancingTest {
                                     listener,
                                     FrameType.PONG,
                                     0,
-                                    new Heartbeat(true, false, barrierNanos, 0, uptimeNanos)::writeTo);
+                                    new Heartbeat(true, false, barrierNanos, pendingBarrierNanos, uptimeNanos)::writeTo);
                         case FENCE -> {
                             FenceRequest fence = FenceRequest.readFrom(encodeBody(bodyWriter));
                             addReply(
