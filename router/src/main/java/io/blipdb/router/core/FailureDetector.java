@@ -47,12 +47,13 @@ final class FailureDetector {
                         > minPingWaitNanos + computeTimeoutNanos(Math.max(medianLatencyNanos, health.getBurstNanos()));
         channels.forEach(channel -> channel.getHealth().recordCommonWait(minPingWaitNanos, nowNanos));
         boolean hasAlternative = channels.stream()
-                .anyMatch(channel -> channel.isOpen() && !channel.isFailing() && !exceedsLimit.test(channel.getHealth()));
+                .anyMatch(
+                        channel -> channel.isOpen() && !channel.isFailing() && !exceedsLimit.test(channel.getHealth()));
         for (NodeChannel channel : channels) {
             // The sessions that have left slow the other nodes, which raises the limits but is no recovery of this one.
             boolean hasProgressed = channel.getHealth().pollBarrierCompletion();
-            channel.setLagging(
-                    exceedsLimit.test(channel.getHealth()) || (channel.isLagging() && hasAlternative && !hasProgressed));
+            channel.setLagging(exceedsLimit.test(channel.getHealth())
+                    || (channel.isLagging() && hasAlternative && !hasProgressed));
         }
     }
 

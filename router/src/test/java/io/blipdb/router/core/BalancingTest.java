@@ -241,7 +241,8 @@ class BalancingTest {
                                     listener,
                                     FrameType.PONG,
                                     0,
-                                    new Heartbeat(true, false, barrierNanos, pendingBarrierNanos, uptimeNanos)::writeTo);
+                                    new Heartbeat(true, false, barrierNanos, pendingBarrierNanos, uptimeNanos)
+                                            ::writeTo);
                         case FENCE -> {
                             FenceRequest fence = FenceRequest.readFrom(encodeBody(bodyWriter));
                             addReply(

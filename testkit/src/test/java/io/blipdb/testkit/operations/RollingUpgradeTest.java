@@ -66,6 +66,9 @@ class RollingUpgradeTest {
         first.stop();
         ReleasedCluster.selectEarlierRelease(first);
         startNode(first);
+        assertThat(first.getAdminClient().fetchStatus().ready())
+                .as("the downgraded node serves")
+                .isTrue();
         upgradeNode(first);
         // This node's last commits are only in its log, and its transactions leave their locks behind.
         majority.get(1).kill();
@@ -155,6 +158,9 @@ class RollingUpgradeTest {
         }
         load.waitForSales();
         System.out.println("The slowest sale after SIG" + signal + " took " + load.takeSlowestSale());
+        for (LocalNode node : majority) {
+            load.assertSalesAreIntact(node.getMember().getSqlAddress());
+        }
         for (LocalNode node : minority) {
             waitUntil(node.getName() + " exits", () -> node.findProcess().isEmpty());
         }
@@ -181,7 +187,7 @@ class RollingUpgradeTest {
 
         load.close();
         for (LocalNode node : cluster.getNodes()) {
-            load.assertSalesAreIntact(node);
+            load.assertSalesAreExact(node);
             assertThat(executeSql(node, "CHECK TABLE shop.event, shop.buyer, shop.ticket"))
                     .filteredOn("OK"::equals)
                     .hasSize(3);
@@ -211,6 +217,13 @@ class RollingUpgradeTest {
         node.start();
         waitUntil(node.getName() + " has caught up", () -> hasCaughtUp(node));
         load.waitForSales();
+        // An upgraded member serves no query before the version changes, so its rows are compared by their checksums.
+        if (node.getAdminClient().fetchStatus().ready()) {
+            load.assertSalesAreIntact(node.getMember().getSqlAddress());
+        } else {
+            load.assertSalesAreIntact(routers.getLast());
+            runBlipDb(0, "verify", formatConfigOption(node));
+        }
     }
 
     private static boolean hasCaughtUp(LocalNode node) {

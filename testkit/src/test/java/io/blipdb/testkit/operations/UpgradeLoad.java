@@ -4,6 +4,7 @@ import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.blipdb.server.local.LocalNode;
 import java.sql.Connection;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class UpgradeLoad implements AutoCloseable {
     private static final int SELLERS_PER_ROUTER = 4;
     private static final int BUYER_COUNT = 1000;
+    private static final String TICKET_QUERY = "SELECT CONCAT(id, ' ', code) FROM shop.ticket";
 
     private interface Client {
         void run(Connection connection) throws SQLException;
@@ -81,18 +83,31 @@ final class UpgradeLoad implements AutoCloseable {
         return Duration.ofMillis(slowestSaleMillis.getAndSet(0));
     }
 
-    /** Checks that {@code node} has exactly the acknowledged commits, and every sale whole. The load must be closed. */
-    void assertSalesAreIntact(LocalNode node) throws SQLException {
+    /** Checks that {@code endpoint} returns every acknowledged commit, and every sale whole. The load may be running. */
+    void assertSalesAreIntact(HostAndPort endpoint) throws SQLException {
+        Set<String> expectedTickets = Set.copyOf(acknowledgedTickets);
+        try (Connection connection = Operator.openConnection(endpoint)) {
+            assertThat(Sets.difference(expectedTickets, Set.copyOf(executeSql(connection, TICKET_QUERY))))
+                    .isEmpty();
+            assertThat(executeSql(
+                            connection,
+                            "SELECT sold - (SELECT COUNT(*) FROM shop.ticket) FROM shop.event WHERE id = 1"))
+                    .containsExactly("0");
+            assertThat(executeSql(
+                            connection,
+                            "SELECT name FROM shop.buyer"
+                                    + " WHERE ticket_count <> (SELECT COUNT(*) FROM shop.ticket WHERE buyer = name)"))
+                    .isEmpty();
+        }
         assertThat(errors).isEmpty();
-        assertThat(Set.copyOf(executeSql(node, "SELECT CONCAT(id, ' ', code) FROM shop.ticket")))
-                .isEqualTo(acknowledgedTickets);
+    }
+
+    /** Also checks that {@code node} has no commit besides the acknowledged ones. The load must be closed. */
+    void assertSalesAreExact(LocalNode node) throws SQLException {
+        assertSalesAreIntact(node.getMember().getSqlAddress());
+        assertThat(Set.copyOf(executeSql(node, TICKET_QUERY))).isEqualTo(acknowledgedTickets);
         assertThat(executeSql(node, "SELECT sold, audit_count FROM shop.event JOIN shop.audit USING (id)"))
                 .containsExactly(Integer.toString(acknowledgedTickets.size()), auditCount.toString());
-        assertThat(executeSql(
-                        node,
-                        "SELECT name FROM shop.buyer"
-                                + " WHERE ticket_count <> (SELECT COUNT(*) FROM shop.ticket WHERE buyer = name)"))
-                .isEmpty();
     }
 
     @Override
