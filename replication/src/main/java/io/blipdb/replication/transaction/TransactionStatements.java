@@ -59,6 +59,12 @@ final class TransactionStatements implements StatementControl {
     private boolean speculative;
     private boolean updateLocksAllowed;
     private boolean certifiesReads;
+
+    /** Whether a query at REPEATABLE READ has read a user's table without a lock. */
+    private boolean hasSnapshotRead;
+
+    private boolean hasLockingRead;
+
     private boolean ended;
 
     TransactionStatements(
@@ -385,11 +391,30 @@ final class TransactionStatements implements StatementControl {
         }
         AccessKind kind =
                 ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
+        hasLockingRead |= mode != LockMode.PLAIN;
+        if (kind == AccessKind.SNAPSHOT_READ && !hasSnapshotRead) {
+            prepareSnapshotRead(key);
+        }
         ParentLocks parents = data == null ? null : data.findParentLocks();
         if (parents != null && (kind == null || kind == AccessKind.SNAPSHOT_READ)) {
             parents.recordUncertifiedRead(key, waitPolicy, isolationLevel);
         }
         return kind;
+    }
+
+    /**
+     * InnoDB takes its snapshot at the first plain read, which therefore sees the commits that earlier statements have waited for,
+     * as in GET_LOCK. This node has applied those. No other level needs that: it certifies the read, or takes a new snapshot.
+     */
+    private void prepareSnapshotRead(byte[] key) {
+        if (isolationLevel == IsolationLevel.REPEATABLE_READ
+                && !localRead
+                && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
+            // Any other earlier statement, such as the READ LOCAL of a dump, has chosen the snapshot.
+            var _ = (hasLockingRead || hasWrites())
+                    && getData().getStatementLocks().getRestarts().tryPreferLatestSnapshot();
+            hasSnapshotRead = true;
+        }
     }
 
     /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */

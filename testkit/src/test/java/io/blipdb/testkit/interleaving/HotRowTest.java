@@ -369,10 +369,15 @@ class HotRowTest {
         buyers.forEach(buyer -> cluster.executeStatement(buyer, "SET transaction_isolation = '" + level + "'"));
     }
 
+    /** Uses new connections, since an open transaction reads its earlier snapshot. */
     private void assertRemaining(int expected) {
-        assertThat(cluster.executeStatement(other, "SELECT remaining FROM d.events WHERE id = 1")
-                        .listKeys())
-                .containsExactly(Integer.toString(expected));
+        for (int nodeId = 0; nodeId < SqlCluster.MEMBER_COUNT; nodeId++) {
+            assertThat(cluster.executeStatement(
+                                    cluster.openConnection(nodeId), "SELECT remaining FROM d.events WHERE id = 1")
+                            .listKeys())
+                    .as("remaining on node %d", nodeId)
+                    .containsExactly(Integer.toString(expected));
+        }
     }
 
     private long sumCounter(String name) {
