@@ -7,6 +7,6 @@ completed it, and a session there got `LOCK TABLES`. That session was closed whe
 
 **Fix:** it takes the lock only while the table has a pending change and no excluding lock. If the change has ended, it only reads the outcome.
 
-**Test:** `LockedAlterationTest.changeThatHasEndedTakesNoLock`.
+**Test:** `LockingChangeTest.changeThatHasEndedTakesNoLock`.
 
 **Cost:** one more read barrier after a failed attempt.

@@ -37,9 +37,15 @@ class LockTableTest {
             for (int seqno = 1; seqno <= 30; seqno++) {
                 LockCommand command = createRandomCommand(random, seqno, round % 2 == 0 ? 3 : 30);
                 restarted = restartTable(restarted, BUCKET_COUNT);
+                List<Conflict> earlierConflicts = listConflicts(table);
                 applyCommand(table, command);
                 applyCommand(restarted, command);
-                assertThat(hasConflictingGrants(table)).as("round %s", round).isFalse();
+                assertThat(listConflicts(table))
+                        .as("round %s", round)
+                        .allMatch(conflict -> isPassed(
+                                        table, conflict.first, conflict.second, earlierConflicts.contains(conflict))
+                                || isPassed(
+                                        table, conflict.second, conflict.first, earlierConflicts.contains(conflict)));
             }
             assertThat(encodeHolders(restarted)).containsExactlyElementsOf(encodeHolders(table));
 
@@ -248,22 +254,28 @@ class LockTableTest {
 
     private record Grant(LockHolder holder, Lock lock) {}
 
-    private static boolean hasConflictingGrants(LockTable table) {
+    private record Conflict(Grant first, Grant second) {}
+
+    private static List<Conflict> listConflicts(LockTable table) {
         List<Grant> grants = table.getHolders().stream()
                 .flatMap(holder -> holder.getLocks().stream().map(lock -> new Grant(holder, lock)))
                 .toList();
         return grants.stream()
-                .anyMatch(first -> grants.stream()
-                        .anyMatch(second -> !first.holder.equals(second.holder)
-                                && first.lock.toAccess().conflictsAfter(second.lock.toAccess())
-                                && !isPassed(table, first, second)
-                                && !isPassed(table, second, first)));
+                .flatMap(first -> grants.stream()
+                        .filter(second -> !first.holder.equals(second.holder)
+                                && first.lock.toAccess().conflictsAfter(second.lock.toAccess()))
+                        .map(second -> new Conflict(first, second)))
+                .toList();
     }
 
-    /** Only a holder of the same counter may pass an increment lock, which then must not count as held. */
-    private static boolean isPassed(LockTable table, Grant increment, Grant upgrade) {
+    /**
+     * Only a holder of the same counter may pass an increment lock, and only while its transaction waits.
+     * The passed lock must not count as held.
+     */
+    private static boolean isPassed(LockTable table, Grant increment, Grant upgrade, boolean existedBefore) {
         return increment.lock.mode() == RowLockMode.INCREMENT
                 && increment.lock.end() == null
+                && (existedBefore || increment.holder.queuedRequest != null)
                 && upgrade.holder.findLock(lock -> lock.covers(increment.lock) && !lock.equals(upgrade.lock)) != null
                 && !table.getRules().isHeld(increment.holder.transactionId, increment.lock);
     }

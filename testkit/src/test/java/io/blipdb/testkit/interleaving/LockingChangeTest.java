@@ -99,6 +99,35 @@ class LockingChangeTest {
         assertThat(cluster.awaitResult(change).errorNumber()).isZero();
     }
 
+    /** The other nodes may yet complete the change, so no error would be true. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SHARED", "EXCLUSIVE"})
+    void lossOfTheQuorumClosesTheConnection(String lockType) {
+        CompletableFuture<Response> change = startChange("MODIFY price DECIMAL(10), LOCK = " + lockType);
+
+        Runnable rejoin = cluster.evictNode(2);
+
+        assertThat(cluster.awaitResult(change).errorNumber()).isEqualTo(Response.CONNECTION_CLOSED);
+        rejoin.run();
+    }
+
+    @Test
+    void changeThatHasEndedTakesNoLock() {
+        CompletableFuture<Response> change = startChange("MODIFY price DECIMAL(10), LOCK = EXCLUSIVE");
+        Runnable resume = cluster.pauseUntilEvicted(2);
+        checkState(
+                cluster.waitInRealTime(() -> queryValues(other, PENDING_CHANGES).isEmpty()));
+        cluster.executeStatement(client, "LOCK TABLES shop.sale WRITE");
+
+        resume.run();
+
+        assertThat(cluster.awaitResult(change).errorNumber()).isIn(0, Response.CONNECTION_CLOSED);
+        cluster.executeStatement(other, "SET lock_wait_timeout = 1");
+        assertThat(getErrorNumber(other, "SELECT price FROM shop.sale")).isEqualTo(1205);
+        cluster.executeScript(client, "INSERT INTO shop.sale (id) VALUES (21); UNLOCK TABLES");
+        assertThat(queryValues(other, "SELECT COUNT(*) FROM shop.sale")).containsExactly("21");
+    }
+
     private CompletableFuture<Response> startChange(String action) {
         CompletableFuture<Response> change = changer.submitStatement("ALTER TABLE shop.sale " + action);
         checkState(cluster.waitUntil(() -> !queryValues(other, PENDING_CHANGES).isEmpty()));
