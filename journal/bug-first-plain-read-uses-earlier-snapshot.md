@@ -17,3 +17,6 @@ right on MySQL could sell a seat twice. A row lock had no such gap, since its ho
 **Fix.** The first plain read at that level moves to the node's latest snapshot, which takes no round. The test reads on new connections to all three nodes.
 
 **Test.** `SnapshotStartTest`.
+
+**Other tests.** With that accidental move switched off, none of the other 650 tests of the package `interleaving` failed for it. That run did show that a first version of the fix
+also moved the snapshot of a dump's `READ LOCAL`, so only a write or locking read now makes it move.

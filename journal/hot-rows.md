@@ -36,9 +36,16 @@ A write can skip its round only if no other node can take the lock without askin
 |---|---|
 | An ordinary lock | It hides a row that was only read, which is a wrong answer. |
 | Answer at once, and fail the commit after a preemption | Two clients are told that they hold the row. |
-| `NOWAIT` and `SKIP LOCKED` repeat their request until the reader has written, gone on, or been idle for 100 ms | Kept, only for a read that has to queue. They can now wait for a blip of that reader's node. |
+| `NOWAIT` and `SKIP LOCKED` repeat their request until the reader has written, gone on, or been idle for 100 ms | Built for reads that queue, and removed by the commit "Remove tentative locks": they waited out a blip of that reader's node, which no promise allows. |
 
 Awaited requests fell from two a sale to one. The rate with preemptible locks was 146/s against 206/s, in single runs of different builds on a busy machine.
+
+Removing them exposed two faults of preemptible locks, in `HotRowMoveTest`, where two clients keep trying `NOWAIT`:
+
+| Fault | Change |
+|---|---|
+| A preempted reader lost its position. The next buyer read the same value, so 219 of about 650 sales failed, and an outdated buyer on a paused node stopped the sale. | It queues for the row again, ahead of all others, and its write inherits that position. Under 1% fail. |
+| The lock expires by its own node's timer, so a plain read on a silent node blocked the row's writers. | The other nodes revoke it after 150 ms. |
 
 ## The opening
 

@@ -9,7 +9,7 @@ No test found a lost update, an oversold counter or a wrong row.
 |---|---|
 | `NOWAIT` and `SKIP LOCKED` repeated their request at a tentative lock without a limit. With the reader's node paused, a lock wait timeout of 1 s had given no answer after 3 s, although a longer wait is promised to be 1205. | Fixed: the repetitions count from the first refusal. |
 | The answer to a command that nobody awaits has request id 0, which also marked weak locks without a request. It would record a withdrawn lock as granted. Shown in a unit test only. | Fixed: the mark is -1. |
-| A plain read on a silent node blocks a `SKIP LOCKED` read that reaches its row, even if later rows are free. The guarantees allow that only for rows that a transaction has locked. | Open: `skip_locked_waits_for_silent_reader` |
+| A plain read on a silent node blocks a `SKIP LOCKED` read that reaches its row, even if later rows are free. The guarantees allow that only for rows that a transaction has locked. | Fixed by [removing tentative locks](hot-rows.md#tentative-locks). |
 
 The silent node may have answered a write of the row, so the other nodes can neither take it nor know that it is locked. Skipping it could report a free row as sold. The only exact remedy is to
 remove tentative locks, which costs each such sale at `REPEATABLE READ` a second round.

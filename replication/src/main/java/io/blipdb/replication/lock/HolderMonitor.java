@@ -21,7 +21,7 @@ import java.util.Set;
 
 /**
  * Finds the lock holders that keep others waiting because their node is silent, or has not applied their first grant. It
- * revokes only what no client can have seen: their nodes' waits, and the locks of single statements. Nodes
+ * revokes only what no client can have seen: their nodes' waits, preemptible locks, and the locks of single statements. Nodes
  * exchange heartbeats while locks are in use. The timers only decide when to propose a revocation; it takes effect in
  * the log, where the holder's node learns of it. The monitor of the {@link LockManager} guards it.
  *
@@ -182,7 +182,8 @@ final class HolderMonitor {
         }
         for (LockHolder holder : table.getHolders()) {
             boolean isFailed = failedMemberIds.contains(holder.memberId) || isSilent(holder.memberId, nowNanos);
-            if (isFailed && holder.queuedRequest != null) {
+            if (isFailed
+                    && (holder.queuedRequest != null || (holder.hasPreemptibleLock() && hasFailed(holder, nowNanos)))) {
                 revocations.addFirst(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, Scope.WAIT));
             }
         }

@@ -206,7 +206,7 @@ public final class Lock {
             case INTENTION -> other.isTableLock();
             case ABSENT -> other.flag == LockFlag.INSERTED || other.isTableLock();
             case WAIT_ONLY -> escrow == null || escrow.equals(other.escrow);
-            case NONE, INSERTED, PREEMPTIBLE, TENTATIVE -> true;
+            case NONE, INSERTED, PREEMPTIBLE -> true;
         };
     }
 

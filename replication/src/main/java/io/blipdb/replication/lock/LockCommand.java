@@ -73,6 +73,7 @@ sealed interface LockCommand {
      */
     record Revoke(long transactionId, long grantSeqno, Scope scope) implements LockCommand {
         enum Scope {
+            /** Its wait, or its preemptible lock. */
             WAIT,
             /** Also its locks, if another node waits for one. Its writeset is then rejected. */
             LOCKS,

@@ -17,9 +17,6 @@ sealed interface LockEvent {
     /** Ends a {@link LockCommand.TryAcquire} at a free row under a table lock, for which {@code tableWait} waits. */
     record TableLocked(long transactionId, long requestId, Lock tableWait) implements LockEvent {}
 
-    /** Ends a {@link LockCommand.TryAcquire} at a row with a {@link LockFlag#TENTATIVE} lock. Its node repeats it. */
-    record Undecided(long transactionId, long requestId) implements LockEvent {}
-
     record Deadlocked(long transactionId, long requestId, Lock lock) implements LockEvent {}
 
     /** Another node has cancelled its wait. */

@@ -7,7 +7,7 @@ public enum LockFlag {
     INSERTED,
     /**
      * The update lock of a plain read that locks nothing in InnoDB. It covers no other lock, and ends when its holder
-     * waits, or when a request that cannot wait needs its key.
+     * waits, or its node is silent. A request that cannot wait takes its key, and moves it back to the head of the queue.
      */
     PREEMPTIBLE,
     /** It ends when it is granted. */
@@ -15,22 +15,11 @@ public enum LockFlag {
     /** Like WAIT_ONLY, on a table. It waits for the table locks that would exclude a row lock of its mode. */
     INTENTION,
     /** A shared lock that keeps its key absent, like InnoDB's gap lock. Only an insert or a table lock waits for it. */
-    ABSENT,
-    /**
-     * Like PREEMPTIBLE, but its holder's node may answer a write at any time, so nobody preempts it. It is its holder's only
-     * lock, and lasts until that one's next request. A request for the same lock without a flag replaces it, and any other
-     * makes it preemptible.
-     */
-    TENTATIVE;
+    ABSENT;
 
     /** Returns whether a lock with this flag can stand for one with {@code other}. */
     boolean covers(LockFlag other) {
-        return this == other || (!isUpdateLock() && this != ABSENT && other != INSERTED && other != ABSENT);
-    }
-
-    /** Returns whether the table knows of no more than a plain read behind the lock. */
-    boolean isUpdateLock() {
-        return this == PREEMPTIBLE || this == TENTATIVE;
+        return this == other || (this != PREEMPTIBLE && this != ABSENT && other != INSERTED && other != ABSENT);
     }
 
     boolean endsAtGrant() {

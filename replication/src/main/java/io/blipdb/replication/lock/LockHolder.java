@@ -27,7 +27,7 @@ final class LockHolder {
     long firstGrantSeqno;
 
     /** The highest {@link QueuedRequest#rank} at which it has left a queue. */
-    long grantRank;
+    long grantRank = QueuedRequest.PREEMPTED_RANK + 1;
 
     // Of the latest LockCommand.Acquire.
     long requestId;
@@ -77,6 +77,11 @@ final class LockHolder {
     /** Returns whether it holds locks that a later attempt on another node may take over. */
     boolean hasMovableLocks() {
         return identity.isMovable() && hasLocks();
+    }
+
+    /** A transaction requests such a lock only as its first. */
+    boolean hasPreemptibleLock() {
+        return hasLocks() && locks[0].flag() == LockFlag.PREEMPTIBLE;
     }
 
     boolean hasEscrows() {

@@ -200,33 +200,6 @@ public final class LockManager {
         }
     }
 
-    /**
-     * Precedes the request of a statement for {@code locks}. A {@link LockFlag#TENTATIVE} lock of {@code owner} on a row that
-     * they lock exclusively counts as granted from now on. A copy tells the table after its takeover.
-     */
-    public void settleTentativeLock(LockOwner owner, List<Lock> locks) {
-        Lock tentative = owner.hasSentCommand || owner.isCopy ? findTentativeLock(owner) : null;
-        if (tentative == null) {
-            return;
-        }
-        Lock promoted = tentative.withFlag(LockFlag.NONE);
-        boolean isNeeded = locks.stream()
-                .anyMatch(lock -> promoted.covers(lock) && lock.mode().includes(RowLockMode.EXCLUSIVE));
-        synchronized (this) {
-            // Any command in flight has settled or released the lock.
-            if (owner.pendingCommandCount > 0 || !tentative.equals(findTentativeLock(owner))) {
-                return;
-            }
-            if (isNeeded) {
-                owner.promotedLock = promoted;
-            }
-            if (!owner.isCopy) {
-                requests.publishLocks(owner, isNeeded ? List.of(promoted) : List.of());
-            }
-        }
-        outbox.flushCommands();
-    }
-
     /** Requests {@code locks} without a wait. A copy does so after its takeover. */
     public void requestWeakLocks(LockOwner owner, List<Lock> locks, LockPurpose purpose) {
         if (!locks.isEmpty() || owner.hasUngrantedWeakLocks()) {
@@ -413,12 +386,11 @@ public final class LockManager {
     /** See {@link io.blipdb.replication.LockOwnership#adoptLocks}. */
     public @Nullable CompletableFuture<@Nullable Void> adoptLocks(LockOwner owner) {
         if (!table.hasEarlierAttempt(owner.identity)) {
-            owner.promotedLock = null;
+
             requestWeakLocks(owner, List.of(), LockPurpose.PROGRESS);
             return null;
         }
-        // A tentative lock has to expire on this node too.
-        return sendTakeover(owner, findTentativeLock(owner) == null ? LockPurpose.PROGRESS : LockPurpose.UPDATE_LOCK)
+        return sendTakeover(owner, LockPurpose.PROGRESS)
                 .exceptionallyCompose(failure ->
                         failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_LOST
                                 ? CompletableFuture.<@Nullable Void>completedFuture(null)
@@ -619,22 +591,13 @@ public final class LockManager {
                 : CompletableFuture.<@Nullable Void>failedFuture(new TransactionException(Reason.DISK_FULL, message));
     }
 
-    private @Nullable Lock findTentativeLock(LockOwner owner) {
-        return table.findTentativeLock(owner.id, owner.identity);
-    }
-
     private CompletableFuture<@Nullable Void> sendTakeover(LockOwner owner, LockPurpose purpose) {
-        CompletableFuture<@Nullable Void> takeover = sendRequest(
+        return sendRequest(
                 owner,
                 List.of(),
                 id -> new LockCommand.TakeOver(owner.id, id, owner.identity),
                 purpose,
                 Long.MAX_VALUE);
-        Lock promotedLock = owner.promotedLock;
-        if (promotedLock != null) {
-            changeRequests(_ -> requests.publishLocks(owner, List.of(promotedLock)));
-        }
-        return takeover;
     }
 
     /** The request follows the conversion of the implicit locks on {@code keys}. */

@@ -22,10 +22,6 @@ public final class LockOwner {
         long remainingNanos;
         boolean isAnswered;
 
-        /** When the request first met a {@link LockFlag#TENTATIVE} lock, or null. */
-        @Nullable
-        Long undecidedNanos;
-
         /** Whether a late grant is requested again. */
         boolean isRepeatable;
 
@@ -65,12 +61,6 @@ public final class LockOwner {
     @Nullable
     Long updateLockNanos;
 
-    /** What its {@link LockFlag#TENTATIVE} lock has become, until the table knows that. */
-    volatile @Nullable Lock promotedLock;
-
-    /** How long a request that does not queue is repeated at {@link LockFlag#TENTATIVE} locks. */
-    volatile long waitTimeoutNanos = Long.MAX_VALUE;
-
     boolean isEnded;
     volatile boolean hasSentCommand;
     volatile boolean isCommitting;
@@ -103,10 +93,6 @@ public final class LockOwner {
             OwnerIdentity chosen = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
             identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
         }
-    }
-
-    public void setWaitTimeout(long timeoutNanos) {
-        waitTimeoutNanos = timeoutNanos;
     }
 
     /** See {@link io.blipdb.replication.LockOwnership#setCopy}. */

@@ -172,9 +172,7 @@ final class LockRequests {
             pendingMaintenanceCount--;
             return;
         }
-        if (!command.locks().isEmpty() && command.locks().getFirst().equals(owner.promotedLock)) {
-            owner.promotedLock = null;
-        }
+
         if (command.releasesLocks()) {
             owner.pendingReleaseCount.decrementAndGet();
         }
@@ -237,12 +235,7 @@ final class LockRequests {
                     answerRequest(owner, refusal.requestId(), null);
                 }
             }
-            case LockEvent.Undecided refusal -> {
-                Wait wait = owner.wait;
-                if (wait != null && wait.requestId == refusal.requestId()) {
-                    repeatUndecidedRequest(owner, wait);
-                }
-            }
+
             case LockEvent.WaitRevoked _ -> repeatRequest(owner);
             case LockEvent.LocksLost loss -> handleLockLoss(owner, loss.awaitedLock());
         }
@@ -361,19 +354,6 @@ final class LockRequests {
     private void repeatRequest(LockOwner owner) {
         Wait wait = owner.wait;
         if (wait != null) {
-            sendAwaitedRequest(owner, wait);
-        }
-    }
-
-    /** The request is in no queue, so {@link #expireWaits} does not end it. */
-    private void repeatUndecidedRequest(LockOwner owner, Wait wait) {
-        long nowNanos = ticker.read();
-        if (wait.undecidedNanos == null) {
-            wait.undecidedNanos = nowNanos;
-        }
-        if (nowNanos - wait.undecidedNanos > owner.waitTimeoutNanos) {
-            answerRequest(owner, wait.requestId, createTimeoutException());
-        } else {
             sendAwaitedRequest(owner, wait);
         }
     }

@@ -49,13 +49,6 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
                                 && !waitsForTableLock(other, awaited));
     }
 
-    /** Returns whether only the node of a {@link LockFlag#TENTATIVE} holder knows if {@code lock} is available. */
-    boolean isUndecided(long transactionId, Lock lock) {
-        return mayHaveLock(lock)
-                && granted.hasConflict(lock, (_, held) -> held.flag() == LockFlag.TENTATIVE)
-                && !isUnavailable(transactionId, lock);
-    }
-
     /** Returns the lock that {@code holder} has to await before it may try {@code lock}, or null. */
     @Nullable
     Lock findTableWait(LockHolder holder, Lock lock) {
@@ -116,7 +109,7 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
     }
 
     private static boolean locksRow(Lock lock) {
-        return !lock.isTableLock() && !lock.flag().isUpdateLock();
+        return !lock.isTableLock() && lock.flag() != LockFlag.PREEMPTIBLE;
     }
 
     private boolean isScanBlockedBefore(QueuedRequest request, Lock awaited, byte[] key) {

@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import io.blipdb.replication.certification.Access;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -10,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Grants, queues and releases the locks of a {@link LockTable}, and breaks the cycles among its waiters. */
 final class LockScheduler {
@@ -46,23 +48,27 @@ final class LockScheduler {
                 request = grantCandidates.pollFirst()) {
             if (request.equals(request.holder.queuedRequest) && !rules.isBlocked(request)) {
                 grantRequest(request);
-                acquireEach(request.holder, request.remainingLocks, List.of());
+                acquireEach(request.holder, request.remainingLocks, List.of(), null);
             }
         }
     }
 
     void acquireLocks(LockHolder holder, LockCommand.Acquire request) {
+        Lock preemptedLock = findPreemptedLock(holder);
         cancelWait(holder);
-        settleTentativeLock(holder, request.locks());
+
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && !holder.hasLocks();
-        acquireEach(holder, capacity.fitRequest(holder, request.locks()), request.releasedLocks());
+        acquireEach(holder, capacity.fitRequest(holder, request.locks()), request.releasedLocks(), preemptedLock);
     }
 
     /** Returns the answer. {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
     LockEvent takeAvailableLocks(
             LockHolder holder, LockCommand.TryAcquire request, BiPredicate<Access, Long> changedSince) {
-        settleTentativeLock(holder, request.locks());
+        if (findPreemptedLock(holder) != null) {
+            // With further locks, that wait could close a cycle.
+            cancelWait(holder);
+        }
         long id = holder.transactionId;
         int grantedCount = 0;
         boolean lacksCapacity = false;
@@ -79,9 +85,7 @@ final class LockScheduler {
             if (tableWait != null && !rules.isUnavailable(id, lock)) {
                 return new LockEvent.TableLocked(id, request.requestId(), tableWait);
             }
-            if (rules.isUndecided(id, lock) && !changedSince.test(lock.toAccess(), request.sinceSeqno())) {
-                return new LockEvent.Undecided(id, request.requestId());
-            }
+
             boolean isAvailable = !rules.mayHaveLock(lock)
                     || (passesScans ? tryPreemptLocks(id, lock) : !rules.hasConflict(id, lock));
             boolean isHeld = rules.isHeld(id, lock);
@@ -138,7 +142,9 @@ final class LockScheduler {
         capacity.changeUsage(request, 1);
     }
 
-    private void acquireEach(LockHolder holder, List<Lock> locks, List<Lock> releasedLocks) {
+    /** A request for the key of {@code preemptedLock} takes over its position in the queue. */
+    private void acquireEach(
+            LockHolder holder, List<Lock> locks, List<Lock> releasedLocks, @Nullable Lock preemptedLock) {
         for (int index = 0, endIndex; index < locks.size(); index = endIndex) {
             endIndex = findEndOfGroup(locks, index);
             if (endIndex == index + 1 && tryAcquireLock(holder, locks.get(index))) {
@@ -148,8 +154,16 @@ final class LockScheduler {
                     .filter(lock -> !rules.isHeld(holder.transactionId, lock))
                     .toList();
             // The copy keeps a view from retaining the whole request.
-            QueuedRequest request =
-                    enqueueRequest(holder, missingLocks, List.copyOf(locks.subList(endIndex, locks.size())));
+            QueuedRequest request = enqueueRequest(
+                    holder,
+                    missingLocks,
+                    List.copyOf(locks.subList(endIndex, locks.size())),
+                    preemptedLock != null
+                                    && locks.get(index).end() == null
+                                    && preemptedLock.containsKey(
+                                            locks.get(index).key())
+                            ? QueuedRequest.PREEMPTED_RANK
+                            : chooseRank(holder, missingLocks));
             if (rules.isBlocked(request)) {
                 releaseUnneededLocks(holder, releasedLocks, locks.subList(0, index));
                 beginWait(request);
@@ -197,8 +211,8 @@ final class LockScheduler {
         return true;
     }
 
-    private QueuedRequest enqueueRequest(LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks) {
-        long[] rank = {0};
+    private long chooseRank(LockHolder holder, List<Lock> awaitedLocks) {
+        long[] rank = {QueuedRequest.PREEMPTED_RANK + 1};
         for (Lock lock : awaitedLocks) {
             rank[0] = Math.max(rank[0], queues.chooseRank(holder.memberId, lock));
             // A node whose waiter has just had its turn queues for the next one.
@@ -207,7 +221,12 @@ final class LockScheduler {
                 return false;
             });
         }
-        var request = new QueuedRequest(holder, awaitedLocks, remainingLocks, rank[0], ++arrivalCount);
+        return rank[0];
+    }
+
+    private QueuedRequest enqueueRequest(
+            LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank) {
+        var request = new QueuedRequest(holder, awaitedLocks, remainingLocks, rank, ++arrivalCount);
         addRequest(request);
         if (queues.hasPredecessor(request) && !findCycle(request).isEmpty()) {
             queues.passWaiters(request);
@@ -272,23 +291,37 @@ final class LockScheduler {
         }
         List<LockHolder> preempted = new ArrayList<>();
         var _ = granted.hasConflict(lock, (other, _) -> other.transactionId != transactionId && !preempted.add(other));
-        preempted.forEach(this::releasePreemptibleLock);
+        // The order of the search differs between nodes.
+        preempted.sort(Comparator.comparingLong(holder -> holder.transactionId));
+        preempted.forEach(this::preemptLock);
         return true;
     }
 
-    /** See {@link LockFlag#TENTATIVE}. The request that was granted the lock may be repeated. */
-    private void settleTentativeLock(LockHolder holder, List<Lock> requestedLocks) {
-        Lock held = holder.hasLocks() ? holder.getLock(0) : null;
-        if (held != null && held.flag() == LockFlag.TENTATIVE && !requestedLocks.equals(List.of(held))) {
-            Lock promoted = held.withFlag(LockFlag.NONE);
-            releaseIndexes(holder, index -> index == 0);
-            addLock(holder, requestedLocks.equals(List.of(promoted)) ? promoted : held.withFlag(LockFlag.PREEMPTIBLE));
+    /**
+     * A holder without other locks gets the row back before its waiters. They would otherwise outdate its read, although the
+     * preempting transaction may write nothing.
+     */
+    private void preemptLock(LockHolder holder) {
+        Lock lock = holder.getLockCount() == 1 && holder.hasPreemptibleLock() && holder.queuedRequest == null
+                ? holder.getLock(0)
+                : null;
+        releasePreemptibleLock(holder);
+        if (lock != null) {
+            var request =
+                    new QueuedRequest(holder, List.of(lock), List.of(), QueuedRequest.PREEMPTED_RANK, ++arrivalCount);
+            addRequest(request);
+            // The preempting request may get no lock after all.
+            grantCandidates.add(request);
         }
     }
 
-    /** A transaction requests such a lock only as its first. */
-    private void releasePreemptibleLock(LockHolder holder) {
-        if (holder.hasLocks() && holder.getLock(0).flag() == LockFlag.PREEMPTIBLE) {
+    private static @Nullable Lock findPreemptedLock(LockHolder holder) {
+        QueuedRequest request = holder.queuedRequest;
+        return request != null && request.isPreempted() ? request.awaitedLocks.getFirst() : null;
+    }
+
+    void releasePreemptibleLock(LockHolder holder) {
+        if (holder.hasPreemptibleLock()) {
             releaseIndexes(holder, index -> index == 0);
         }
     }
@@ -339,12 +372,10 @@ final class LockScheduler {
     }
 
     private void grantLock(LockHolder holder, Lock lock) {
-        boolean isFirst = !holder.hasLocks();
-        if (isFirst) {
+        if (!holder.hasLocks()) {
             holder.firstGrantSeqno = seqno;
         }
         holder.grantSeqno = seqno;
-        // The holder may have taken over the locks of an earlier attempt.
-        addLock(holder, lock.flag() == LockFlag.TENTATIVE && !isFirst ? lock.withFlag(LockFlag.PREEMPTIBLE) : lock);
+        addLock(holder, lock);
     }
 }

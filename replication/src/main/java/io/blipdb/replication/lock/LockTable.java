@@ -167,6 +167,8 @@ final class LockTable {
         } else if (holder.queuedRequest != null) {
             scheduler.cancelWait(holder);
             listener.onEvent(holder.memberId, new LockEvent.WaitRevoked(holder.transactionId));
+        } else {
+            scheduler.releasePreemptibleLock(holder);
         }
     }
 

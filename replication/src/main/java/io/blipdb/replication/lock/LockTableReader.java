@@ -32,10 +32,7 @@ public final class LockTableReader {
 
     /** Returns whether {@code owner} can rely on {@code lock}. A copy relies on the locks of its original. */
     public boolean isHeld(LockOwner owner, Lock lock) {
-        Lock promotedLock = owner.promotedLock;
-        if (promotedLock != null && promotedLock.covers(lock) && owner.pendingReleaseCount.get() == 0) {
-            return true;
-        }
+
         if (owner.isCopy) {
             return isHeldByEarlierAttempt(owner.identity, lock);
         }
@@ -186,10 +183,7 @@ public final class LockTableReader {
     /** Returns the locks with which other transactions may have changed an existing row of {@code reads}. */
     public List<Lock> listWriteLocks(LockOwner owner, List<Lock> reads) {
         Set<Lock> locks = new LinkedHashSet<>();
-        visitConflicts(
-                owner.id,
-                reads,
-                (_, lock) -> (lock.flag() == LockFlag.NONE || lock.flag() == LockFlag.TENTATIVE) && locks.add(lock));
+        visitConflicts(owner.id, reads, (_, lock) -> lock.flag() == LockFlag.NONE && locks.add(lock));
         return List.copyOf(locks);
     }
 
@@ -228,20 +222,6 @@ public final class LockTableReader {
             LockHolder holder = earlier != null ? earlier : current.findHolder(transactionId);
             return holder != null && predicate.test(holder);
         });
-    }
-
-    /** Returns the {@link LockFlag#TENTATIVE} lock of the holder that {@link #hasAttempt} tests, or null. */
-    @Nullable
-    Lock findTentativeLock(long transactionId, OwnerIdentity identity) {
-        Lock[] firstLock = new Lock[1];
-        boolean isTentative = hasAttempt(transactionId, identity, holder -> {
-            if (!holder.hasLocks()) {
-                return false;
-            }
-            firstLock[0] = holder.getLock(0);
-            return firstLock[0].flag() == LockFlag.TENTATIVE;
-        });
-        return isTentative ? firstLock[0] : null;
     }
 
     public List<Lock> listHeldLocks(LockOwner owner) {

@@ -9,6 +9,9 @@ final class QueuedRequest {
             ? Long.compare(first.rank, second.rank)
             : Long.compare(first.arrivalNumber, second.arrivalNumber);
 
+    /** The rank of a preempted update lock, and of the request that replaces it. It precedes all others. */
+    static final long PREEMPTED_RANK = 0;
+
     final LockHolder holder;
 
     /** One lock, or consecutive table locks. Those are granted together, so their requester holds none while it waits. */
@@ -66,6 +69,11 @@ final class QueuedRequest {
     /** Returns whether this request waits for {@code other}, with which it conflicts. */
     boolean waitsBehind(QueuedRequest other) {
         return !passesWaiters && QUEUE_ORDER.compare(other, this) < 0;
+    }
+
+    /** Returns whether it only restores a preempted update lock. Its transaction does not wait for that. */
+    boolean isPreempted() {
+        return rank == PREEMPTED_RANK && awaitedLocks.getFirst().flag() == LockFlag.PREEMPTIBLE;
     }
 
     boolean conflictsWith(Lock lock) {

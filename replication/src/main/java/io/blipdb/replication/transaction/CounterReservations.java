@@ -44,7 +44,7 @@ final class CounterReservations {
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
     private final CounterQueue queue;
-    private final UpdateLocks updateLocks;
+
     private final Map<Lock, Integer> writeIndexesByLock = new LinkedHashMap<>();
 
     /** The reservations whose deltas were rolled back. The next execution of their statement may use them again. */
@@ -53,7 +53,7 @@ final class CounterReservations {
     CounterReservations(TransactionData data) {
         this.services = data.getServices();
         this.queue = new CounterQueue(data);
-        this.updateLocks = data.getUpdateLocks();
+
         this.manager = services.locks();
         this.evaluator = services.deltaEvaluator();
         this.settings = data.getSettings();
@@ -63,7 +63,7 @@ final class CounterReservations {
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
         return settings.getPolicy().kind() == StatementKind.WRITE
-                && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE) || updateLocks.holdsTentativeLock(key));
+                && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE));
     }
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */

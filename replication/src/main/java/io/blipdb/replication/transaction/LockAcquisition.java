@@ -235,7 +235,7 @@ final class LockAcquisition {
         if (!newPlan.excludes() && !isSingleStatement() && policy.children() != null) {
             data.getParentLocks().recordImplicitLocks(concat(pending.readKeys, pending.readRanges));
         }
-        data.getUpdateLocks().prepareRequest(newPlan.request());
+
         if (newPlan.request().isEmpty() || tryOmitWait(newPlan)) {
             return null;
         }

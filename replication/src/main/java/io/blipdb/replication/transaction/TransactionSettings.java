@@ -134,6 +134,5 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
 
     private void applyPolicy(LockOwner owner) {
         owner.setSingleStatement(policy.kind().isSingleStatement());
-        owner.setWaitTimeout(getLockWaitTimeoutNanos());
     }
 }

@@ -102,36 +102,6 @@ final class UpdateLocks {
                 : accesses.contains(Access.ofKey(AccessKind.EXCLUSIVE, read.key(), ColumnMask.ALL));
     }
 
-    /** Precedes the request of a statement for {@code locks}. */
-    void prepareRequest(List<Lock> locks) {
-        if (isPreemptible && !locks.isEmpty()) {
-            services.locks().settleTentativeLock(data.getSettings().getLockOwner(), locks);
-        }
-    }
-
-    /** Returns whether the transaction has an update lock on {@code key} that its write would make exclusive without a wait. */
-    boolean holdsTentativeLock(byte[] key) {
-        return isPreemptible
-                && services.locks()
-                        .getTable()
-                        .hasAttemptWithLock(
-                                data.getSettings().getLockOwner(),
-                                lock -> lock.flag() == LockFlag.TENTATIVE && lock.containsKey(key));
-    }
-
-    /** A tentative lock saves the round of the write, which pays for a row with a queue. NOWAIT and SKIP LOCKED may wait for it. */
-    private Lock chooseLock(byte[] key, Access read) {
-        Lock lock = Lock.ofKey(key, RowLockMode.PARENT);
-        if (!isPreemptible) {
-            return lock;
-        }
-        boolean queues = read.end() == null
-                && services.locks()
-                        .getTable()
-                        .hasConflictingHolder(data.getSettings().getLockOwner(), lock);
-        return lock.withFlag(queues ? LockFlag.TENTATIVE : LockFlag.PREEMPTIBLE);
-    }
-
     private boolean predictsUpdate(byte[] key, Access read) {
         return isContended(key) && predictor.predictsUpdate(key, read.columnMask());
     }
@@ -164,7 +134,8 @@ final class UpdateLocks {
         }
         LockOwner owner = data.getSettings().getLockOwner();
         if (!owner.hasSentCommand()) {
-            Lock lock = chooseLock(key, read);
+            Lock lock =
+                    Lock.ofKey(key, RowLockMode.PARENT).withFlag(isPreemptible ? LockFlag.PREEMPTIBLE : LockFlag.NONE);
             long timeoutNanos = Math.min(MAX_WAIT_NANOS, data.getSettings().getLockWaitTimeoutNanos());
             CompletableFuture<@Nullable Void> wait = services.locks()
                     .acquireLocks(owner, List.of(lock), List.of(), LockPurpose.UPDATE_LOCK, timeoutNanos);

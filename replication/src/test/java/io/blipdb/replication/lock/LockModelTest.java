@@ -218,7 +218,7 @@ class LockModelTest {
             case 13 -> key.withFlag(LockFlag.INSERTED);
             case 15 -> Lock.ofAbsentKey(key.key());
             case 14 -> key.withFlag(LockFlag.PREEMPTIBLE);
-            case 16 -> key.withFlag(LockFlag.TENTATIVE);
+
             default -> key.withMode(mode);
         };
     }

@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +59,7 @@ class HotRowTest {
                 "SERIALIZABLE    | " + DECREMENT + "; " + LOAD,
                 "SERIALIZABLE    | " + TRY_LOCK + "; SELECT COUNT(*) FROM d.orders WHERE event_id = 1"
             })
-    void saleThatReadsTheRowAwaitsOneRequestAndItsCommit(String level, String script) {
+    void saleThatReadsTheRowAwaitsNoNeedlessRound(String level, String script) {
         setLevel(level);
         runSales(script + "; " + INSERT, 3);
         assertThat(conflictCount).as("the conflicts of the opening").isLessThan(2 * BUYER_COUNT);
@@ -70,9 +69,11 @@ class HotRowTest {
         runSales(script + "; " + INSERT, 5);
 
         assertThat(conflictCount).isZero();
-        // A plain read has a barrier before it queues, and the first buyers find no queue.
+        // A plain read has a barrier before it queues, and a write replaces a preemptible lock. The first buyers find
+        // no queue.
+        int roundCount = 1 + (script.startsWith(LOAD) ? 1 : 0) + (level.equals("REPEATABLE-READ") ? 1 : 0);
         assertThat(sumCounter("cluster_lock_requests") + sumCounter("barrier_rounds") - initialCount)
-                .isLessThan((script.startsWith(LOAD) ? 11 : 6) * BUYER_COUNT + 10);
+                .isLessThan((5 * roundCount + 1) * BUYER_COUNT + 10);
     }
 
     @ParameterizedTest
@@ -135,7 +136,7 @@ class HotRowTest {
     @ParameterizedTest
     @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
     void rowOfAnIdleReaderIsNotReportedAsLocked(String lockOption) {
-        beginReaderWithTentativeLock();
+        beginReaderWithUpdateLock();
 
         assertThat(cluster.executeScript(other, "BEGIN; " + TRY_LOCK + lockOption)
                         .listKeys())
@@ -145,7 +146,7 @@ class HotRowTest {
     @ParameterizedTest
     @ValueSource(strings = {"SELECT id FROM d.events WHERE id = 2 FOR UPDATE", "INSERT INTO d.orders () VALUES ()"})
     void rowOfAReaderThatGoesOnElsewhereIsFree(String sql) {
-        cluster.executeStatement(beginReaderWithTentativeLock(), sql);
+        cluster.executeStatement(beginReaderWithUpdateLock(), sql);
         cluster.executeStatement(other, "BEGIN");
 
         CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + "NOWAIT");
@@ -154,29 +155,57 @@ class HotRowTest {
         assertThat(lock).isCompletedWithValueMatching(response -> response.errorNumber() == 0);
     }
 
-    /** The write is answered on its own node, which has not seen the other request yet. */
+    /** The delays cover both orders of the two requests. A preempted reader still precedes the next buyer. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 100, 200, 300, 400, 600, 5000})
-    void writeOfAReaderExcludesARequestThatCannotWait(int delayMicros) {
-        SimulatedConnection reader = beginReaderWithTentativeLock();
+    @ValueSource(ints = {-5000, -600, -300, -100, 0, 100, 200, 300, 400, 600, 5000})
+    void writeOfAReaderAndARequestThatCannotWaitExcludeEachOther(int writeDelayMicros) {
+        SimulatedConnection reader = beginReaderWithUpdateLock();
+        cluster.executeStatement(buyers.get(2), "BEGIN");
+        CompletableFuture<Response> nextRead = buyers.get(2).submitStatement(LOAD);
+        cluster.runUntil(() -> false, RELEASE_TIME);
         cluster.executeStatement(other, "BEGIN");
-        long requestCount = getCounter(1, "cluster_lock_requests");
-        CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + "NOWAIT");
-        cluster.runUntil(lock::isDone, Duration.ofNanos(delayMicros * 1000L));
-
-        cluster.executeStatement(reader, DECREMENT);
-
-        assertThat(getCounter(1, "cluster_lock_requests")).isEqualTo(requestCount);
-        assertThat(cluster.awaitResult(lock).errorNumber()).isEqualTo(Response.LOCK_NOT_AVAILABLE);
+        Duration delay = Duration.ofNanos(Math.abs(writeDelayMicros) * 1000L);
+        CompletableFuture<Response> write;
+        CompletableFuture<Response> lock;
+        if (writeDelayMicros < 0) {
+            write = reader.submitStatement(DECREMENT);
+            cluster.runUntil(() -> false, delay);
+            lock = other.submitStatement(TRY_LOCK + "NOWAIT");
+        } else {
+            lock = other.submitStatement(TRY_LOCK + "NOWAIT");
+            cluster.runUntil(() -> false, delay);
+            write = reader.submitStatement(DECREMENT);
+        }
         cluster.runUntil(() -> false, Duration.ofMillis(200));
+
+        assertThat(lock)
+                .isCompletedWithValueMatching(
+                        response -> response.errorNumber() == (write.isDone() ? Response.LOCK_NOT_AVAILABLE : 0));
+        cluster.executeStatement(other, "ROLLBACK");
+        assertThat(cluster.awaitResult(write).summary()).startsWith("changed 1");
         assertThat(cluster.tryStatement(other, TRY_LOCK + "NOWAIT")).isEqualTo(Response.LOCK_NOT_AVAILABLE);
+        assertThat(nextRead).isNotDone();
         cluster.executeStatement(reader, "COMMIT");
+        assertRemaining(10000 - 3 * BUYER_COUNT - 1);
+    }
+
+    @Test
+    void preemptedReaderClosesNoCycle() {
+        SimulatedConnection reader = beginReaderWithUpdateLock();
+        cluster.executeScript(other, "BEGIN; " + TRY_LOCK + "NOWAIT");
+        cluster.executeStatement(reader, "SELECT id FROM d.events WHERE id = 2 FOR UPDATE NOWAIT");
+
+        CompletableFuture<Response> wait =
+                cluster.startStatement(other, "SELECT id FROM d.events WHERE id = 2 FOR UPDATE");
+        cluster.executeStatement(reader, "COMMIT");
+
+        assertThat(cluster.awaitResult(wait).listKeys()).containsExactly("2");
     }
 
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 1213"})
     void lockOfAReaderClosesACycleOnlyAfterItsWrite(boolean writes, int expectedError) {
-        SimulatedConnection reader = beginReaderWithTentativeLock();
+        SimulatedConnection reader = beginReaderWithUpdateLock();
         cluster.executeScript(other, "BEGIN; SELECT id FROM d.events WHERE id = 2 FOR UPDATE");
         cluster.executeStatement(reader, writes ? DECREMENT : "DO 1");
         CompletableFuture<Response> wait = reader.submitStatement("SELECT id FROM d.events WHERE id = 2 FOR UPDATE");
@@ -186,26 +215,30 @@ class HotRowTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
-    void waitForTheReaderOfASilentNodeEndsAtTheLockWaitTimeout(String lockOption) {
-        cluster.executeStatement(other, "SET innodb_lock_wait_timeout = 1");
-        beginReaderWithTentativeLock();
+    @ValueSource(
+            strings = {
+                TRY_LOCK,
+                TRY_LOCK + "NOWAIT",
+                TRY_LOCK + "SKIP LOCKED",
+                "SELECT id FROM d.events ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+            })
+    void readerOnASilentNodeDoesNotBlockItsRow(String sql) {
+        beginReaderWithUpdateLock();
         Runnable resume = cluster.pauseNode(1);
         cluster.executeStatement(other, "BEGIN");
 
-        CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + lockOption);
-        cluster.runUntil(lock::isDone, Duration.ofSeconds(3));
+        CompletableFuture<Response> lock = other.submitStatement(sql);
+        cluster.runUntil(lock::isDone, Duration.ofSeconds(1));
 
         resume.run();
-        assertThat(lock).isCompletedWithValueMatching(response -> response.errorNumber() == 1205);
-        assertThat(cluster.executeStatement(other, TRY_LOCK + lockOption).listKeys())
-                .containsExactly("1");
+        assertThat(lock)
+                .isCompletedWithValueMatching(response -> response.listKeys().equals(List.of("1")));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {TRY_LOCK, TRY_LOCK + "NOWAIT", TRY_LOCK + "SKIP LOCKED", DECREMENT})
     void readerThatHasLockedTheRowFailsAfterItsEviction(String sql) {
-        SimulatedConnection reader = beginReaderWithTentativeLock();
+        SimulatedConnection reader = beginReaderWithUpdateLock();
         cluster.executeStatement(reader, sql);
         cluster.runUntil(() -> false, Duration.ofMillis(200));
         assertThat(cluster.tryStatement(other, TRY_LOCK + "NOWAIT")).isEqualTo(Response.LOCK_NOT_AVAILABLE);
@@ -219,57 +252,47 @@ class HotRowTest {
         assertRemaining(10000 - 3 * BUYER_COUNT);
     }
 
-    /** The reader's node answers without a round, and the others cannot learn of that. */
     @ParameterizedTest
     @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
-    void writeOfAReaderOnAnIsolatedNodeExcludes(String lockOption) {
-        SimulatedConnection reader = beginReaderWithTentativeLock();
+    void writeOfAReaderOnAnIsolatedNodeWaitsForTheNextHolder(String lockOption) {
+        SimulatedConnection reader = beginReaderWithUpdateLock();
         Runnable repair = cluster.isolateNode(1);
         CompletableFuture<Response> write = reader.submitStatement(DECREMENT);
         cluster.executeStatement(other, "BEGIN");
         CompletableFuture<Response> lock = other.submitStatement(TRY_LOCK + lockOption);
-        cluster.runUntil(lock::isDone, Duration.ofSeconds(1));
+        cluster.runUntil(() -> false, Duration.ofSeconds(1));
+        assertThat(lock)
+                .isCompletedWithValueMatching(response -> response.rows().size() == 1);
 
         repair.run();
+        cluster.runUntil(write::isDone, Duration.ofSeconds(1));
 
+        assertThat(write).isNotDone();
+        cluster.executeStatement(other, "ROLLBACK");
         assertThat(cluster.awaitResult(write).errorNumber()).isZero();
-        assertThat(cluster.awaitResult(lock).rows()).isEmpty();
         cluster.executeStatement(reader, "COMMIT");
         assertRemaining(10000 - 3 * BUYER_COUNT - 1);
     }
 
     @Test
-    @ExpectedFailure(issue = "skip_locked_waits_for_silent_reader", message = "the answer during the pause")
-    void readerOnASilentNodeDoesNotDelaySkipLocked() {
-        beginReaderWithTentativeLock();
-        Runnable resume = cluster.pauseNode(1);
-        cluster.executeStatement(other, "BEGIN");
-
-        CompletableFuture<Response> lock =
-                other.submitStatement("SELECT id FROM d.events ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
-        cluster.runUntil(lock::isDone, Duration.ofSeconds(2));
-
-        resume.run();
-        assertThat(lock)
-                .as("the answer during the pause")
-                .isCompletedWithValueMatching(response -> response.rows().size() == 1);
-    }
-
-    @Test
-    void killQueryEndsTheWaitForTheReaderOfASilentNode() {
+    void killQueryEndsTheWaitForTheWriterOfASilentNode() {
         SimulatedConnection killer = cluster.openConnection(0);
         List<String> connectionIds =
                 cluster.executeStatement(other, "SELECT CONNECTION_ID()").listKeys();
-        beginReaderWithTentativeLock();
+        SimulatedConnection reader = beginReaderWithUpdateLock();
+        cluster.executeStatement(reader, DECREMENT);
         Runnable resume = cluster.pauseNode(1);
         cluster.executeStatement(other, "BEGIN");
-        CompletableFuture<Response> lock = cluster.startStatement(other, TRY_LOCK + "SKIP LOCKED");
+        CompletableFuture<Response> lock = cluster.startStatement(other, TRY_LOCK);
 
         cluster.executeStatement(killer, "KILL QUERY " + connectionIds.getFirst());
         cluster.runUntil(lock::isDone, Duration.ofSeconds(1));
 
         resume.run();
         assertThat(lock).isCompletedWithValueMatching(response -> response.errorNumber() == 1317);
+        // This request follows the cancellation in the log.
+        cluster.executeStatement(other, "SELECT id FROM d.events WHERE id = 2 FOR UPDATE");
+        cluster.executeStatement(reader, "COMMIT");
         assertThat(cluster.tryStatement(killer, TRY_LOCK + "NOWAIT")).isZero();
     }
 
@@ -277,7 +300,7 @@ class HotRowTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 99, 100, 105, 110, 120})
     void writeAtTheExpiryOfTheLockLosesNoUpdate(int delayMillis) {
-        SimulatedConnection reader = beginReaderWithTentativeLock();
+        SimulatedConnection reader = beginReaderWithUpdateLock();
         int remaining = Integer.parseInt(cluster.executeStatement(reader, "SELECT remaining FROM d.events WHERE id = 1")
                 .listKeys()
                 .getFirst());
@@ -297,7 +320,7 @@ class HotRowTest {
     @ParameterizedTest
     @ValueSource(strings = {"DO 1", DECREMENT})
     void disconnectedReaderReleasesTheRow(String sql) {
-        SimulatedConnection reader = beginReaderWithTentativeLock();
+        SimulatedConnection reader = beginReaderWithUpdateLock();
         cluster.executeStatement(reader, sql);
 
         reader.disconnect();
@@ -308,7 +331,7 @@ class HotRowTest {
     }
 
     /** Returns a connection to node 1, whose plain read at REPEATABLE READ has queued for the row. */
-    private SimulatedConnection beginReaderWithTentativeLock() {
+    private SimulatedConnection beginReaderWithUpdateLock() {
         setLevel("REPEATABLE-READ");
         runSales(LOAD + "; " + DECREMENT, 3);
         SimulatedConnection reader = buyers.get(1);
