@@ -12,6 +12,7 @@ import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.lock.LockCommand.Revoke.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -169,7 +170,9 @@ final class HolderMonitor {
     List<LockCommand> listRevocations(LockTable table, boolean areStatementsAwaited, long nowNanos) {
         List<LockCommand> revocations = new ArrayList<>();
         Set<Integer> failedMemberIds = new HashSet<>();
-        for (LockHolder holder : table.getHolders()) {
+        Collection<LockHolder> holders =
+                areStatementsAwaited ? table.getHolders() : table.getRules().listContenders();
+        for (LockHolder holder : holders) {
             boolean isSingleStatement = holder.identity.isSingleStatement();
             if (hasFailed(holder, nowNanos)
                     && ((isSingleStatement && areStatementsAwaited)
@@ -180,7 +183,7 @@ final class HolderMonitor {
                 }
             }
         }
-        for (LockHolder holder : table.getHolders()) {
+        for (LockHolder holder : holders) {
             boolean isFailed = failedMemberIds.contains(holder.memberId) || isSilent(holder.memberId, nowNanos);
             if (isFailed
                     && (holder.queuedRequest != null || (holder.hasPreemptibleLock() && hasFailed(holder, nowNanos)))) {

@@ -3,7 +3,9 @@ package io.blipdb.replication.lock;
 import io.blipdb.replication.LockWait;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,23 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
     Lock findBlockingLock(LockHolder holder) {
         return holder.findLock(held -> queues.hasConflict(
                 held, (waiter, _) -> waiter.holder.memberId != holder.memberId && waiter.waitsForGrant(holder, held)));
+    }
+
+    /** Returns the transactions that wait, and those that hold an awaited lock. Under load they are few of all holders. */
+    Set<LockHolder> listContenders() {
+        Set<LockHolder> contenders = new LinkedHashSet<>();
+        Set<Lock> awaitedLocks = new LinkedHashSet<>();
+        for (QueuedRequest request : queues.getRequests()) {
+            contenders.add(request.holder);
+            awaitedLocks.addAll(request.awaitedLocks);
+        }
+        for (Lock lock : awaitedLocks) {
+            var _ = granted.hasConflict(lock, (holder, _) -> {
+                contenders.add(holder);
+                return false;
+            });
+        }
+        return contenders;
     }
 
     List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,7 +28,12 @@ final class WaitQueues {
     private final NavigableMap<Position, QueuedRequest> keyRequests = new TreeMap<>();
     private final int[] keyRequestCountsByHash = new int[1 << FILTER_BITS];
     private final RangeLocks ranges = new RangeLocks();
+    private final Set<QueuedRequest> requests = new LinkedHashSet<>();
     private final Set<QueuedRequest> passingRequests = new HashSet<>();
+
+    Set<QueuedRequest> getRequests() {
+        return requests;
+    }
 
     /** Returns false only if no request overlaps {@code probe}. It needs no synchronization. */
     boolean mayHaveRequest(Lock probe) {
@@ -132,6 +138,7 @@ final class WaitQueues {
 
     void addRequest(QueuedRequest request) {
         request.holder.queuedRequest = request;
+        requests.add(request);
         for (Lock lock : request.awaitedLocks) {
             if (lock.end() == null) {
                 keyRequests.put(getPosition(request), request);
@@ -156,6 +163,7 @@ final class WaitQueues {
                 ranges.removeLock(request.holder, lock);
             }
         }
+        requests.remove(request);
         passingRequests.remove(request);
         request.holder.queuedRequest = null;
     }
