@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Broadcasts this node's lock commands in order. Under load, the commands of one interval share an entry. A node that
  * lags stops requesting locks, which it would hold against everyone until it has caught up.
  *
- * <p>Under load, a weak request also stays for half a round, in which its transaction can merge or drop it. The other half
- * takes it to the sequencer, so it is still ordered within one round. Thread-safe.
+ * <p>Under load, a weak request also stays for a round, less the time that takes it to the sequencer, so it is still ordered
+ * within one round. Meanwhile its transaction can merge or drop it. Thread-safe.
  */
 public final class LockOutbox {
     /** With fewer entries in flight, a command is sent at once. */
@@ -55,6 +55,7 @@ public final class LockOutbox {
 
     private final Group group;
     private final Ticker ticker;
+    private final RoundSampler rounds;
 
     /** When each entry in flight was sent. */
     private final Deque<Long> sendTimesNanos = new ArrayDeque<>();
@@ -68,6 +69,11 @@ public final class LockOutbox {
     LockOutbox(Group group, Ticker ticker) {
         this.group = group;
         this.ticker = ticker;
+        this.rounds = new RoundSampler(ticker);
+    }
+
+    RoundSampler getRounds() {
+        return rounds;
     }
 
     synchronized void addCommand(LockCommand command) {
@@ -132,14 +138,18 @@ public final class LockOutbox {
         return due;
     }
 
-    /** A round takes at least as long as the oldest entry has been in flight. */
     private void queueDueWeakRequests(long nowNanos) {
-        long delayNanos =
-                sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT ? 0 : (nowNanos - sendTimesNanos.getFirst()) / 2;
+        long delayNanos = sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT ? 0 : computeWeakDelayNanos(nowNanos);
         weakRequests
                 .values()
                 .removeIf(request ->
                         nowNanos - request.queuedNanos() >= delayNanos && queuedCommands.add(request.command()));
+    }
+
+    /** A round takes at least as long as the oldest entry has been in flight, and half of that flight leads to the sequencer. */
+    private long computeWeakDelayNanos(long nowNanos) {
+        long flightNanos = nowNanos - sendTimesNanos.getFirst();
+        return Math.max(flightNanos, rounds.getRoundNanos(nowNanos)) - flightNanos / 2;
     }
 
     /** An entry is no larger than the largest request, since every member holds it as a whole. */

@@ -63,6 +63,7 @@ public final class LockOwner {
 
     boolean isEnded;
     volatile boolean hasSentCommand;
+    volatile boolean hasQueued;
     volatile boolean isCommitting;
     volatile boolean isMoving;
     volatile boolean isCopy;

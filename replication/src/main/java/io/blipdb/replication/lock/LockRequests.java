@@ -80,9 +80,11 @@ final class LockRequests {
             return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
         }
         counters.increment(Counter.CLUSTER_LOCK_REQUESTS);
-        var wait = new Wait(requestFactory, new Waiter(owner.executor), purpose, timeoutNanos);
+        var wait =
+                new Wait(requestFactory, new Waiter(outbox.getRounds().observeRequest(owner)), purpose, timeoutNanos);
         owner.wait = wait;
         sendAwaitedRequest(owner, wait);
+
         return wait.waiter.future();
     }
 
@@ -200,6 +202,7 @@ final class LockRequests {
         switch (event) {
             case LockEvent.Queued _ -> {
                 counters.increment(Counter.ROW_LOCK_WAITS);
+                owner.hasQueued = true;
                 timedOwners.add(owner);
             }
             case LockEvent.Answered answer ->
