@@ -247,10 +247,14 @@ final class ExecutionControl {
     }
 
     private void awaitSlot() {
-        CompletableFuture<?> slot = longTask == null ? null : longTask.acquireSlot(isExpectedToBeShort());
-        if (slot != null && !slot.isDone()) {
+        if (longTask == null) {
+            return;
+        }
+        CompletableFuture<?> slot = longTask.acquireSlot(isExpectedToBeShort());
+        if (!slot.isDone()) {
             awaitUntilInterrupted(slot);
         }
+        WorkerPool.yieldCore();
     }
 
     private void awaitUntilInterrupted(CompletableFuture<?> future) {

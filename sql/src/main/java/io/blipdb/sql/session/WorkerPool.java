@@ -1,5 +1,12 @@
 package io.blipdb.sql.session;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.blipdb.storage.NativeFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -10,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -27,14 +33,25 @@ final class WorkerPool implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(1);
     private static final int THREADS_PER_CORE = 4;
+    private static final int MAX_IDLE_COUNT = 256;
+    private static final NativeFunction SCHED_YIELD = new NativeFunction("sched_yield", JAVA_INT);
 
     /** Reuses threads, because collators and readers of the store are thread-local and expensive to create. */
-    private final ExecutorService executor = Executors.newCachedThreadPool(
+    private final ExecutorService executor = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            0,
+            TimeUnit.SECONDS,
+            new IdleWorkerQueue(MAX_IDLE_COUNT),
             Thread.ofVirtual().name("sql-worker-", 1).factory());
 
     private final ThreadPoolExecutor platformExecutor;
     private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
+
+    /** They wait for a task on a platform thread, which computes in their slot. */
+    private final Multiset<Thread> delegatingThreads = ConcurrentHashMultiset.create();
+
     private final Set<Thread> eventLoopThreads = ConcurrentHashMap.newKeySet();
     private final LongTaskScheduler longTasks;
 
@@ -60,9 +77,17 @@ final class WorkerPool implements AutoCloseable {
         executor.execute(trackTask(task));
     }
 
-    /** {@code task} must not wait for another statement. */
+    /** The caller keeps its slot until {@code task} ends, so that must not wait for another statement. */
     void executeOnPlatformThread(Runnable task) {
-        platformExecutor.execute(trackTask(task));
+        Thread caller = Thread.currentThread();
+        delegatingThreads.add(caller);
+        platformExecutor.execute(trackTask(() -> {
+            try {
+                task.run();
+            } finally {
+                delegatingThreads.remove(caller);
+            }
+        }));
     }
 
     private Runnable trackTask(Runnable task) {
@@ -87,7 +112,19 @@ final class WorkerPool implements AutoCloseable {
 
     LongTaskScheduler.Task createLongTask() {
         Thread thread = Thread.currentThread();
-        return longTasks.createTask(() -> thread.getState() != Thread.State.RUNNABLE);
+        return longTasks.createTask(() -> thread.getState() != Thread.State.RUNNABLE && !delegatingThreads.contains(thread));
+    }
+
+    /**
+     * Lets the threads that wait for the caller's core run first. Unlike a low priority, this needs no privilege to undo, and
+     * never delays a thread that holds a monitor. {@link Thread#yield} would yield only to other virtual threads.
+     */
+    static void yieldCore() {
+        try {
+            var _ = SCHED_YIELD.call();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     /** Returns whether a statement is waiting for a slot. */
