@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Accepts MySQL client connections and gives each a session of a {@link SqlEngine}. */
@@ -59,6 +60,10 @@ public final class MySqlServer implements AutoCloseable {
 
     public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    public List<Executor> listEventLoops() {
+        return List.copyOf(connectionsByEventLoop.keySet());
     }
 
     public int getConnectionCount() {

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 
 /** Reads and sets the cores on which a process may run, on Linux. */
 public final class CpuAffinity {
-    private static final Path STATUS_FILE = Path.of("/proc/self/status");
     private static final String ALLOWED_CORES_PREFIX = "Cpus_allowed_list:";
     private static final Path TASKSET = Path.of("/usr/bin/taskset");
     private static final int MIN_WINDOW_CORE_COUNT = 2;
@@ -20,8 +19,13 @@ public final class CpuAffinity {
 
     /** Returns the cores of this process. */
     public static List<Integer> readAllowedCores() throws IOException {
+        return readAllowedCores(Path.of("/proc/self"));
+    }
+
+    /** Returns the cores of the process or thread that has {@code procDirectory}. */
+    public static List<Integer> readAllowedCores(Path procDirectory) throws IOException {
         List<Integer> cores = new ArrayList<>();
-        for (String line : Files.readAllLines(STATUS_FILE)) {
+        for (String line : Files.readAllLines(procDirectory.resolve("status"))) {
             if (line.startsWith(ALLOWED_CORES_PREFIX)) {
                 cores.addAll(parseCores(line.substring(ALLOWED_CORES_PREFIX.length())));
             }

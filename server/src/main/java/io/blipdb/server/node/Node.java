@@ -118,6 +118,7 @@ public final class Node {
         sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));
         closer.register(engine::awaitLockTakeovers);
         closer.register(sqlServer::close);
+        closer.register(EventLoopPinning.start(sqlServer.listEventLoops(), resources.coreCount()));
         startAdminServer(engine, timeline);
         startWarmUp(engine, resources);
         LOGGER.info(

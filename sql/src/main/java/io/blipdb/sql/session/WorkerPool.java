@@ -2,15 +2,15 @@ package io.blipdb.sql.session;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Ticker;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.storage.NativeFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.annotations.VisibleForTesting;
-import com.google.common.base.Ticker;
-import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
@@ -112,7 +112,8 @@ final class WorkerPool implements AutoCloseable {
 
     LongTaskScheduler.Task createLongTask() {
         Thread thread = Thread.currentThread();
-        return longTasks.createTask(() -> thread.getState() != Thread.State.RUNNABLE && !delegatingThreads.contains(thread));
+        return longTasks.createTask(
+                () -> thread.getState() != Thread.State.RUNNABLE && !delegatingThreads.contains(thread));
     }
 
     /**
