@@ -10,6 +10,8 @@
 
 **Cost.** None.
 
-**Open** for password expiry, MariaDB's own privileges and `PUBLIC`. Skipping them would give accounts other rights than on the source.
+Password expiry is followed too.
 
-**Tests.** `MariaDbFollowerTest.accountStatementIsFollowed`; for the open part, `passwordExpiryOrPrivilegeOfMariaDbIsFollowed`.
+**Open** for MariaDB's own privileges and `PUBLIC`. Skipping them would give accounts other rights than on the source.
+
+**Tests.** `MariaDbFollowerTest.accountStatementIsFollowed`; for the open part, `privilegeOfMariaDbIsFollowed`.

@@ -193,7 +193,8 @@ final class Authenticator {
                 collation,
                 getCapabilities().contains(Capabilities.INTERACTIVE),
                 isEncrypted,
-                request.isJdbcDriver());
+                request.isJdbcDriver(),
+ getCapabilities().contains(Capabilities.CAN_HANDLE_EXPIRED_PASSWORDS));
         output.getSession()
                 .logIn(
                         login,

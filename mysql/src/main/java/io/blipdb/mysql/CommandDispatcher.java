@@ -108,7 +108,11 @@ final class CommandDispatcher {
         statements.forgetExecutedHandle();
         PayloadReader reader = new PayloadReader(payload);
         try {
-            switch (reader.readByte()) {
+            int command = reader.readByte();
+            if (session.isPasswordExpired() && isRefusedInSandbox(command)) {
+                throw new SqlException(ErrorCode.MUST_CHANGE_PASSWORD);
+            }
+            switch (command) {
                 case COM_QUERY -> executeText(readText(payload), offset);
                 case COM_STMT_EXECUTE -> executePrepared(reader);
                 case COM_STMT_PREPARE -> prepareStatement(readStatement(payload));
@@ -226,6 +230,14 @@ final class CommandDispatcher {
 
     boolean isSendingLog() {
         return logSender != null && !logSender.isEnded();
+    }
+
+    /** The session checks the commands that become statements. */
+    private static boolean isRefusedInSandbox(int command) {
+        return switch (command) {
+            case COM_BINLOG_DUMP, COM_BINLOG_DUMP_GTID, COM_REGISTER_REPLICA, COM_STATISTICS -> true;
+            default -> false;
+        };
     }
 
     private boolean releasesNamedLocks(byte[] payload) {

@@ -19,6 +19,7 @@ public record Capabilities(int flags) {
     public static final int PLUGIN_AUTH = 1 << 19;
     public static final int CONNECT_ATTRS = 1 << 20;
     public static final int PLUGIN_AUTH_LENENC_DATA = 1 << 21;
+    public static final int CAN_HANDLE_EXPIRED_PASSWORDS = 1 << 22;
     public static final int DEPRECATE_EOF = 1 << 24;
 
     /** What the server announces, apart from {@link #SSL}, which depends on its configuration. */
@@ -37,6 +38,7 @@ public record Capabilities(int flags) {
             | PLUGIN_AUTH
             | CONNECT_ATTRS
             | PLUGIN_AUTH_LENENC_DATA
+            | CAN_HANDLE_EXPIRED_PASSWORDS
             | DEPRECATE_EOF;
 
     public boolean contains(int flag) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param createdAsRole whether CREATE ROLE made the account; null if an earlier release has written it
  * @param revokedDefaultRole the default role that a MariaDB source has revoked, and that a new grant activates again
  * @param statementLimits null without any
+ * @param passwordPolicy null for the initial root, and if an earlier release has written the account
  */
 public record Account(
         AccountName name,
@@ -39,7 +40,8 @@ public record Account(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean createdAsRole,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccountName revokedDefaultRole,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StatementLimits statementLimits) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StatementLimits statementLimits,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PasswordPolicy passwordPolicy) {
     public static final int NO_ID = 0;
 
     public Account {
@@ -61,6 +63,7 @@ public record Account(
                 List.of(),
                 false,
                 null,
+                null,
                 null);
     }
 
@@ -77,6 +80,7 @@ public record Account(
                 false,
                 List.of(grant),
                 List.of(),
+                null,
                 null,
                 null,
                 null);
@@ -99,7 +103,8 @@ public record Account(
                 roles,
                 createdAsRole,
                 revokedDefaultRole,
-                statementLimits);
+                statementLimits,
+                passwordPolicy);
     }
 
     /** As in MySQL, only the most specific of the database-level grants that match {@code object} applies. */
@@ -181,7 +186,8 @@ public record Account(
                 roles,
                 createdAsRole,
                 revokedDefaultRole,
-                statementLimits);
+                statementLimits,
+                passwordPolicy);
     }
 
     public Account withOptions(int newMaxConnectionCount, boolean isLocked, boolean requiresTls) {
@@ -197,7 +203,8 @@ public record Account(
                 roles,
                 createdAsRole,
                 revokedDefaultRole,
-                statementLimits);
+                statementLimits,
+                passwordPolicy);
     }
 
     public Account withStatementLimits(StatementLimits limits) {
@@ -213,7 +220,19 @@ public record Account(
                 roles,
                 createdAsRole,
                 revokedDefaultRole,
-                limits.equals(StatementLimits.NONE) ? null : limits);
+                limits.equals(StatementLimits.NONE) ? null : limits,
+                passwordPolicy);
+    }
+
+    /** As in MySQL, the password of a role is expired. */
+    public PasswordPolicy getPasswordPolicy() {
+        return passwordPolicy != null
+                ? passwordPolicy
+                : PasswordPolicy.createDefault(isRole() && locked && !credential.hasPassword());
+    }
+
+    public Account withPasswordPolicy(PasswordPolicy policy) {
+        return new Account(name, id, credential, retainedCredential, maxConnectionCount, locked, tlsRequired, grants, roles, createdAsRole, revokedDefaultRole, statementLimits, policy);
     }
 
     public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
@@ -239,7 +258,8 @@ public record Account(
                 newRoles,
                 createdAsRole,
                 revokedDefaultRole,
-                statementLimits);
+                statementLimits,
+                passwordPolicy);
     }
 
     /** Returns whether MariaDB, which has separate names for users and roles, would have this account as a role. */
@@ -262,7 +282,8 @@ public record Account(
                 roles,
                 true,
                 revokedDefaultRole,
-                statementLimits);
+                statementLimits,
+                passwordPolicy);
     }
 
     public Account withRevokedDefaultRole(@Nullable AccountName role) {
@@ -278,7 +299,8 @@ public record Account(
                 roles,
                 createdAsRole,
                 role,
-                statementLimits);
+                statementLimits,
+                passwordPolicy);
     }
 
     /** Returns this account with {@code role}, if that is a default role, as its {@link #revokedDefaultRole}. */

@@ -27,6 +27,9 @@ public final class CatalogKeys {
     /** The keyspace of what only the binary log reads: its clock and version, and the latest schema statement. */
     public static final int BINARY_LOG_KEYSPACE_ID = 11;
 
+    /** The keyspace of the counts of failed logins. In the catalog, each failure would invalidate plans. */
+    public static final int LOGIN_FAILURE_KEYSPACE_ID = 16;
+
     /** The global variable that is stored exactly while the binary log is on, and written only for a new log. */
     public static final String LOG_IDENTITY_VARIABLE = "server_uuid";
 
@@ -43,6 +46,11 @@ public final class CatalogKeys {
     private static final int SCHEMA_CHANGE_PROGRESS_KEYSPACE_ID = 2;
 
     private CatalogKeys() {}
+
+    public static byte[] encodeLoginFailureKey(AccountName name) {
+        return Bytes.concat(
+                Keys.getKeyspaceStart(LOGIN_FAILURE_KEYSPACE_ID), (name.user() + "\0" + name.host()).getBytes(UTF_8));
+    }
 
     public static byte[] encodeAccountKey(AccountName name) {
         return encodeCatalogKey(ACCOUNT_KIND, name.user(), name.host());

@@ -179,7 +179,7 @@ final class GrantStatements {
         Account account = user.isIdentified() && editor.findAccount(name) == null
                 ? UserStatements.createAccount(editor, context, name)
                 : getGrantee(editor, context, user.user(), ErrorCode.CANT_CREATE_USER_WITH_GRANT);
-        return LoginSettings.applySettings(account, user, options, context);
+        return LoginSettings.applySettings(account, user, options, editor, context);
     }
 
     private static Account getGrantee(

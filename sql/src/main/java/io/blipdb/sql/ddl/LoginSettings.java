@@ -1,5 +1,13 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.parser.tree.AccountStatement.PasswordOptions;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import com.google.common.collect.Comparators;
+import java.time.Instant;
+import java.util.Objects;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.account.PasswordPolicy;
+import io.blipdb.sql.account.PasswordHashes;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
@@ -17,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the passwords and options of an account statement to an account. */
 final class LoginSettings {
-    private static final Pattern NATIVE_PASSWORD_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
-
     private LoginSettings() {}
 
     static Account applySettings(
-            Account account, UserSpecification user, AccountOptions options, DefinitionContext context) {
+            Account account, UserSpecification user, AccountOptions options, CatalogEditor editor, DefinitionContext context) {
+        if (Objects.equals(options.locked(), false)
+                || options.password().maxFailureCount() != null
+                || options.password().lockDays() != null) {
+            editor.clearLoginFailures(account.name());
+        }
         Credential credential = context.vault().sealCredential(createCredential(user, account));
         StatementLimits limits = requireNonNullElse(account.statementLimits(), StatementLimits.NONE);
         return account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
+                .withPasswordPolicy(updatePolicy(account.getPasswordPolicy(), user, options.password(), context))
                 .withStatementLimits(new StatementLimits(
                         requireNonNullElse(options.limits().statementTimeoutMillis(), limits.timeoutMillis()),
                         requireNonNullElse(options.limits().maxStatementCount(), limits.maxConcurrentCount())))
@@ -33,6 +45,19 @@ final class LoginSettings {
                         requireNonNullElse(options.limits().maxConnectionCount(), account.maxConnectionCount()),
                         requireNonNullElse(options.locked(), account.locked()),
                         requireNonNullElse(options.requireTls(), account.tlsRequired()));
+    }
+
+    private static PasswordPolicy updatePolicy(
+            PasswordPolicy policy, UserSpecification user, PasswordOptions options, DefinitionContext context) {
+        AccountStatement.Expiry expiry = options.expiry();
+        // SET timestamp must not prolong a password's lifetime.
+        Instant changeTime = Comparators.min(context.session().getStatementTime(), Instant.now());
+        return new PasswordPolicy(
+                (expiry != null && expiry.isImmediate()) || (policy.expired() && !user.isIdentified()),
+                expiry == null || expiry.isImmediate() ? policy.lifetimeDays() : expiry.lifetimeDays(),
+                requireNonNullElse(user.isIdentified() ? null : policy.changeEpochSecond(), changeTime.getEpochSecond()),
+                requireNonNullElse(options.maxFailureCount(), policy.maxFailureCount()),
+                requireNonNullElse(options.lockDays(), policy.lockDays()));
     }
 
     /** As in MySQL, a retained password survives other changes, except to an empty password or another plugin. */
@@ -60,7 +85,7 @@ final class LoginSettings {
         AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
         String hash = user.passwordHash();
         if (user.plugin() != null && user.password() == null && hash == null && current.hasPassword()) {
-            // MySQL empties and expires the password. Without expiry, that would open the account to everyone.
+            // MySQL empties and expires the password, which lets anyone log in and set the next one.
             throw SqlException.unsupported("changing the plugin of an account without BY 'password'");
         }
         if (hash == null || hash.isEmpty()) {
@@ -73,13 +98,7 @@ final class LoginSettings {
                     ? current.createSuccessor(account.name().user(), password)
                     : Credential.ofPassword(plugin, account.name().user(), password);
         }
-        if (plugin != AuthenticationPlugin.MYSQL_NATIVE_PASSWORD) {
-            throw SqlException.unsupported("IDENTIFIED WITH caching_sha2_password AS");
-        }
-        if (!NATIVE_PASSWORD_HASH.matcher(hash).matches()) {
-            throw new SqlException(ErrorCode.PASSWORD_FORMAT);
-        }
-        return Credential.ofDigest(plugin, HexFormat.of().parseHex(hash.substring(1)));
+        return PasswordHashes.parseHash(plugin, hash);
     }
 
     private static AuthenticationPlugin getPlugin(String name) {

@@ -69,12 +69,9 @@ final class UserStatements {
             UserSpecification user) {
         AccountName name = context.resolveAccount(user.user());
         Account account =
-                LoginSettings.applySettings(createAccount(editor, context, name), user, statement.options(), context);
+                LoginSettings.applySettings(createAccount(editor, context, name), user, statement.options(), editor, context);
         editor.putAccount(statement.isRole() ? account.toRole() : account);
-        for (UserName role : statement.defaultRoles()) {
-            RoleStatements.addRole(
-                    editor, context, user.user(), new RoleGrant(context.resolveAccount(role), false, true));
-        }
+        addDefaultRoles(editor, context, user, statement.defaultRoles());
         // MariaDB also accepts an administrator that does not exist.
         UserName admin = statement.roleAdmin();
         if (admin != null && editor.findAccount(context.resolveAccount(admin)) != null) {
@@ -82,8 +79,21 @@ final class UserStatements {
         }
     }
 
+    private static void addDefaultRoles(
+            CatalogEditor editor, DefinitionContext context, UserSpecification user, List<UserName> roles) {
+        for (UserName role : roles) {
+            AccountName roleName = context.resolveAccount(role);
+            RoleStatements.addRole(editor, context, user.user(), new RoleGrant(roleName, false, true));
+            // A role that the account held already has kept its options.
+            Account account = requireNonNull(editor.findAccount(context.resolveAccount(user.user())));
+            boolean adminOption = requireNonNull(account.findRole(roleName)).adminOption();
+            editor.putAccount(account.withRole(new RoleGrant(roleName, adminOption, true)));
+        }
+    }
+
     static void alterUsers(AccountStatement.AlterUser statement, DefinitionContext context) {
         boolean changesOwnPassword = statement.options().equals(AccountOptions.NONE)
+                && statement.defaultRoles().isEmpty()
                 && statement.users().stream()
                         .allMatch(user -> user.plugin() == null
                                 && user.oldPassword() == AccountStatement.OldPassword.UNCHANGED
@@ -100,8 +110,10 @@ final class UserStatements {
                     for (UserSpecification user : statement.users()) {
                         findManagedAccount(editor, context, user.user(), skippedNames)
                                 .filter(account -> !(statement.ifExists() && hasOtherKind(account, false, context)))
-                                .ifPresent(account -> editor.putAccount(
-                                        LoginSettings.applySettings(account, user, statement.options(), context)));
+                                .ifPresent(account -> {
+ editor.putAccount(LoginSettings.applySettings(account, user, statement.options(), editor, context));
+ addDefaultRoles(editor, context, user, statement.defaultRoles());
+ });
                     }
                 });
     }

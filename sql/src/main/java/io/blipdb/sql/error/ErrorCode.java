@@ -288,6 +288,7 @@ public enum ErrorCode {
     INDEX_CORRUPT(1712, "HY000", "The stored values of virtual column '%s' differ from its expression"),
     MALFORMED_GTID_SET_SPECIFICATION(1772, "HY000", "Malformed GTID set specification '%s'."),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
+    MUST_CHANGE_PASSWORD(1820, "HY000", "You must reset your password using ALTER USER statement before executing this statement."),
     FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),
     FK_DUP_NAME(1826, "HY000", "Duplicate foreign key constraint name '%s'"),
     PASSWORD_FORMAT(1827, "HY000", "The password hash doesn't have the expected format."),
@@ -300,6 +301,7 @@ public enum ErrorCode {
     FK_COLUMN_CANNOT_CHANGE_CHILD(
             1833, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"),
     MALFORMED_PACKET(1835, "HY000", "Malformed communication packet."),
+    MUST_CHANGE_PASSWORD_LOGIN(1862, "HY000", "Your password has expired. To log in you must change it using a client that supports expired passwords."),
     AES_INVALID_IV(
             1882, "HY000", "The initialization vector supplied to %s is too short. Must be at least %s bytes long"),
     FK_DEPTH_EXCEEDED(3008, "HY000", "Foreign key cascade delete/update exceeds max depth of %s."),
@@ -484,8 +486,9 @@ public enum ErrorCode {
     CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),
     CLIENT_LOCAL_FILES_DISABLED(
             3948, "42000", "Loading local data is disabled; this must be enabled on both the client and server sides"),
+    MULTIPLE_INTO_CLAUSES(3953, "HY000", "Multiple INTO clauses in one query block."),
     MISPLACED_INTO(3954, "HY000", "Misplaced INTO clause, INTO is not allowed inside subqueries"),
-    MULTIPLE_INTO_CLAUSES(3955, "HY000", "Multiple INTO clauses in one query block."),
+    ACCOUNT_BLOCKED_BY_PASSWORD_LOCK(3955, "HY000", "Access denied for user '%s'@'%s'. Account is blocked for %s day(s) (%s day(s) remaining) due to %s consecutive failed logins."),
     DEPENDENT_BY_CHECK_CONSTRAINT(
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
     MISSING_JSON_VALUE(3966, "22035", "No value was found by '%s' on the specified path."),

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.account.Credential;
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Comparators;
@@ -110,6 +111,9 @@ public interface SessionMetadata {
 
     /** Returns the authenticated account with its current privileges. */
     Account getAccount();
+
+    /** Returns the text with which {@code IDENTIFIED WITH ... AS} restores {@code credential}. */
+    String formatPasswordHash(Credential credential);
 
     /** Throws error 1412 if the account may have been granted only a later definition of {@code name} than {@code catalog} has. */
     void checkDefinitionAccess(Catalog catalog, QualifiedName name);

@@ -1,5 +1,8 @@
 package io.blipdb.sql.metadata;
 
+import java.time.Instant;
+import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.account.PasswordPolicy;
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -28,6 +31,8 @@ final class AccountRows {
     static void addUsers(MetadataSource source, RowList rows) {
         for (Account account : source.catalog().getAccounts().getAll()) {
             StatementLimits limits = requireNonNullElse(account.statementLimits(), StatementLimits.NONE);
+            PasswordPolicy policy = account.getPasswordPolicy();
+            Long changeEpochSecond = policy.changeEpochSecond();
             rows.addRow(
                     account.name().host(),
                     account.name().user(),
@@ -36,7 +41,19 @@ final class AccountRows {
                     account.locked() ? "Y" : "N",
                     (long) account.maxConnectionCount(),
                     BigDecimal.valueOf(limits.timeoutMillis(), 3).toPlainString(),
-                    (long) limits.maxConcurrentCount());
+                    (long) limits.maxConcurrentCount(),
+                    account.credential().hasPassword() ? "<secret>" : "",
+                    policy.expired() ? "Y" : "N",
+                    changeEpochSecond == null ? null : Instant.ofEpochSecond(changeEpochSecond),
+                    policy.lifetimeDays());
+        }
+    }
+
+    static void addRoleGrants(MetadataSource source, RowList rows) {
+        for (Account account : source.catalog().getAccounts().getAll()) {
+            for (RoleGrant grant : account.roles()) {
+                rows.addRow(grant.role().host(), grant.role().user(), account.name().host(), account.name().user(), grant.adminOption() ? "Y" : "N");
+            }
         }
     }
 

@@ -46,6 +46,7 @@ public final class ShowPlanner {
             case ShowStatement.ShowCreateTable(TableName name) -> planCreateTable(name, planning);
             case ShowStatement.ShowCreateView(TableName name) -> planCreateView(name, planning);
             case ShowStatement.ShowCreateProgram show -> ProgramRows.planCreate(show, planning);
+            case ShowStatement.ShowCreateUser show -> planCreateUser(show.user(), planning.getCatalog());
             case ShowStatement.ShowGrants show -> planGrants(show.user(), planning.getCatalog());
             case ShowStatement.ShowWarnings show -> planWarnings(show);
         };
@@ -125,14 +126,33 @@ public final class ShowPlanner {
                 });
     }
 
+    /** A null {@code user} is {@code reader}, which needs no privilege to see itself. */
+    private static AccountName authorizeAccount(@Nullable UserName user, Account reader, Catalog catalog) {
+        AccountName name = user == null ? reader.name() : new AccountName(user.user(), user.host());
+        if (!name.equals(reader.name()) || catalog.getAccounts().findAccount(reader.getIdentity()) == null) {
+            AccessControl.checkPrivilege(reader, AccountRows.READ_ACCOUNTS);
+        }
+        return name;
+    }
+
+    private static ShowPlan planCreateUser(@Nullable UserName user, Catalog catalog) {
+        String label = "CREATE USER for " + (user == null ? "CURRENT_USER" : user.user() + "@" + user.host());
+        return new ShowPlan(Kind.READ, createTextColumns(label), (context, rows) -> {
+            SessionMetadata session = context.getSessionMetadata();
+            AccountName name = authorizeAccount(user, session.getAccount(), catalog);
+            Account account = catalog.getAccounts().findAccount(name);
+            if (account == null) {
+                throw new SqlException(ErrorCode.CANNOT_USER, "SHOW CREATE USER", name);
+            }
+            rows.addRow(CreateUserText.formatStatement(account, session));
+        });
+    }
+
     private static ShowPlan planGrants(@Nullable UserName user, Catalog catalog) {
         String label = "Grants for " + (user == null ? "CURRENT_USER" : user.user() + "@" + user.host());
         return new ShowPlan(Kind.READ, createTextColumns(label), (context, rows) -> {
             Account reader = context.getSessionMetadata().getAccount();
-            AccountName name = user == null ? reader.name() : new AccountName(user.user(), user.host());
-            if (!name.equals(reader.name()) || catalog.getAccounts().findAccount(reader.getIdentity()) == null) {
-                AccessControl.checkPrivilege(reader, AccountRows.READ_ACCOUNTS);
-            }
+            AccountName name = authorizeAccount(user, reader, catalog);
             Account account = catalog.getAccounts().findAccount(name);
             if (account == null) {
                 throw new SqlException(ErrorCode.NONEXISTING_GRANT, name.user(), name.host());

@@ -143,6 +143,7 @@ public final class SystemTables {
             case "PARAMETERS" -> ProgramRows::addParameters;
             case "TRIGGERS" -> ProgramRows::addTriggers;
             case "procs_priv" -> AccountRows::addRoutinePrivileges;
+            case "role_edges" -> AccountRows::addRoleGrants;
             case "user" -> AccountRows::addUsers;
             default -> (_, _) -> {};
         };

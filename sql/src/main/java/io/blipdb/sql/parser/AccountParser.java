@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Parses account management statements, each after its leading keywords. */
 final class AccountParser {
     private static final String ANY_HOST = "%";
-    private static final BigDecimal MAX_STATEMENT_SECONDS = BigDecimal.valueOf(31_536_000);
 
     private AccountParser() {}
 
@@ -36,9 +35,9 @@ final class AccountParser {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
         return new CreateUser(
                 tokens.parseList(_ -> parseSpecification(tokens, false)),
-                tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of(),
+                parseDefaultRoles(tokens),
                 ifNotExists,
-                parseOptions(tokens),
+                AccountOptionParser.parseOptions(tokens),
                 orReplace,
                 false,
                 null);
@@ -53,7 +52,7 @@ final class AccountParser {
                 && tokens.acceptSequence("DEFAULT", "ROLE")) {
             return new AccountStatement.SetDefaultRoles(RoleParser.parseSelection(tokens), List.of(first));
         }
-        return new AlterUser(users, ifExists, parseOptions(tokens));
+        return new AlterUser(users, parseDefaultRoles(tokens), ifExists, AccountOptionParser.parseOptions(tokens));
     }
 
     static AlterUser parseSetPassword(TokenCursor tokens) {
@@ -62,7 +61,7 @@ final class AccountParser {
         tokens.expect("=");
         UserSpecification specification =
                 new UserSpecification(user, null, parsePassword(tokens), null, parseRetention(tokens));
-        return new AlterUser(List.of(specification), false, AccountOptions.NONE);
+        return new AlterUser(List.of(specification), List.of(), false, AccountOptions.NONE);
     }
 
     static AccountStatement parseGrant(TokenCursor tokens) {
@@ -74,17 +73,17 @@ final class AccountParser {
         PrivilegeLevel level = parseLevel(tokens);
         tokens.expect("TO");
         List<UserSpecification> users = tokens.parseList(_ -> parseSpecification(tokens, false));
-        Boolean requireTls = parseTlsRequirement(tokens);
+        Boolean requireTls = AccountOptionParser.parseTlsRequirement(tokens);
         boolean withGrantOption = false;
         ResourceLimits limits = ResourceLimits.NONE;
         if (tokens.accept("WITH")) {
             withGrantOption = tokens.acceptSequence("GRANT", "OPTION");
-            limits = withGrantOption && !isAtResourceLimit(tokens) ? limits : parseResourceLimits(tokens);
+            limits = withGrantOption && !AccountOptionParser.isAtResourceLimit(tokens) ? limits : AccountOptionParser.parseResourceLimits(tokens);
             withGrantOption |= tokens.acceptSequence("GRANT", "OPTION");
         }
         tokens.rejectUnsupported("GRANT ... ", "AS");
         return new Grant(
-                privileges, selectColumns, level, users, new AccountOptions(requireTls, limits, null), withGrantOption);
+                privileges, selectColumns, level, users, new AccountOptions(requireTls, limits, AccountStatement.PasswordOptions.NONE, null), withGrantOption);
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {
@@ -148,6 +147,10 @@ final class AccountParser {
                 user, plugin, password, hash, isAlteration ? parseRetention(tokens) : OldPassword.UNCHANGED);
     }
 
+    private static List<UserName> parseDefaultRoles(TokenCursor tokens) {
+        return tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of();
+    }
+
     private static String parsePassword(TokenCursor tokens) {
         tokens.rejectUnsupported("passwords with ", "RANDOM");
         String password = LiteralParser.parseString(tokens);
@@ -157,87 +160,6 @@ final class AccountParser {
 
     private static OldPassword parseRetention(TokenCursor tokens) {
         return tokens.acceptSequence("RETAIN", "CURRENT", "PASSWORD") ? OldPassword.RETAIN : OldPassword.UNCHANGED;
-    }
-
-    private static @Nullable Boolean parseTlsRequirement(TokenCursor tokens) {
-        if (!tokens.accept("REQUIRE")) {
-            return null;
-        }
-        tokens.rejectUnsupported("REQUIRE ", "X509", "CIPHER", "ISSUER", "SUBJECT");
-        return tokens.expectAny("SSL", "NONE").equals("SSL");
-    }
-
-    private static boolean isAtResourceLimit(TokenCursor tokens) {
-        return tokens.peekKeyword().startsWith("MAX_");
-    }
-
-    /** The limits for each hour must be 0, which is no limit. */
-    private static ResourceLimits parseResourceLimits(TokenCursor tokens) {
-        Integer maxConnectionCount = null;
-        Long statementTimeoutMillis = null;
-        Integer maxStatementCount = null;
-        do {
-            String name = tokens.expectAny(
-                    "MAX_USER_CONNECTIONS",
-                    "MAX_QUERIES_PER_HOUR",
-                    "MAX_UPDATES_PER_HOUR",
-                    "MAX_CONNECTIONS_PER_HOUR",
-                    "MAX_STATEMENT_TIME",
-                    "MAX_CONCURRENT_STATEMENTS");
-            if (name.equals("MAX_USER_CONNECTIONS")) {
-                maxConnectionCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
-            } else if (name.equals("MAX_CONCURRENT_STATEMENTS")) {
-                maxStatementCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
-            } else if (name.equals("MAX_STATEMENT_TIME")) {
-                statementTimeoutMillis = parseSecondsAsMillis(tokens);
-            } else if (!tokens.isAt(TokenType.INTEGER) || LiteralParser.parseLong(tokens) != 0) {
-                throw SqlException.unsupported("the account option " + name);
-            }
-        } while (isAtResourceLimit(tokens));
-        return new ResourceLimits(maxConnectionCount, statementTimeoutMillis, maxStatementCount);
-    }
-
-    /** Rounds up, so that a tiny timeout does not become none. As in MariaDB, the maximum is a year. */
-    private static long parseSecondsAsMillis(TokenCursor tokens) {
-        if (!tokens.isAt(TokenType.INTEGER) && !tokens.isAt(TokenType.DECIMAL)) {
-            throw tokens.createError("expected a number of seconds");
-        }
-        Literal seconds = (Literal) requireNonNull(LiteralParser.parseOptionalLiteral(tokens));
-        return new BigDecimal(String.valueOf(seconds.value()))
-                .min(MAX_STATEMENT_SECONDS)
-                .movePointRight(3)
-                .setScale(0, RoundingMode.CEILING)
-                .longValueExact();
-    }
-
-    private static AccountOptions parseOptions(TokenCursor tokens) {
-        Boolean requireTls = parseTlsRequirement(tokens);
-        ResourceLimits limits = tokens.accept("WITH") ? parseResourceLimits(tokens) : ResourceLimits.NONE;
-        Boolean locked = null;
-        while (true) {
-            if (tokens.accept("ACCOUNT")) {
-                locked = tokens.expectAny("LOCK", "UNLOCK").equals("LOCK");
-            } else if (!acceptDefaultPasswordPolicy(tokens)) {
-                tokens.rejectUnsupported(
-                        "the account option ",
-                        "PASSWORD",
-                        "DEFAULT",
-                        "FAILED_LOGIN_ATTEMPTS",
-                        "PASSWORD_LOCK_TIME",
-                        "COMMENT",
-                        "ATTRIBUTE");
-                return new AccountOptions(requireTls, limits, locked);
-            }
-        }
-    }
-
-    /** Consumes a clause that states the only policy there is: passwords do not expire and may be reused. */
-    private static boolean acceptDefaultPasswordPolicy(TokenCursor tokens) {
-        return tokens.acceptSequence("PASSWORD", "EXPIRE", "NEVER")
-                || tokens.acceptSequence("PASSWORD", "EXPIRE", "DEFAULT")
-                || tokens.acceptSequence("PASSWORD", "HISTORY", "DEFAULT")
-                || tokens.acceptSequence("PASSWORD", "REUSE", "INTERVAL", "DEFAULT")
-                || tokens.acceptSequence("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT");
     }
 
     private static String parsePrivilege(TokenCursor tokens, List<String> selectColumns) {

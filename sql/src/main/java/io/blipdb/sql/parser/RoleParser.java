@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.parser.tree.AccountStatement.PasswordOptions;
+import io.blipdb.sql.parser.tree.AccountStatement.Expiry;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement;
@@ -34,7 +36,7 @@ final class RoleParser {
                 tokens.parseList(_ -> new UserSpecification(AccountParser.parseUserName(tokens))),
                 List.of(),
                 ifNotExists,
-                new AccountOptions(null, AccountStatement.ResourceLimits.NONE, true),
+                new AccountOptions(null, AccountStatement.ResourceLimits.NONE, new PasswordOptions(new Expiry(true, null), null, null), true),
                 orReplace,
                 true,
                 tokens.acceptSequence("WITH", "ADMIN") ? AccountParser.parseUserName(tokens) : null);

@@ -55,7 +55,10 @@ final class ShowParser {
     }
 
     private static ShowStatement parseShowCreate(TokenCursor tokens) {
-        tokens.rejectUnsupported("SHOW CREATE ", "EVENT", "USER");
+        tokens.rejectUnsupported("SHOW CREATE ", "EVENT");
+        if (tokens.accept("USER")) {
+            return new ShowStatement.ShowCreateUser(AccountParser.parseUserOrCurrent(tokens));
+        }
         ProgramKind programKind = tokens.acceptConstant(ProgramKind.values());
         if (programKind != null) {
             return new ShowStatement.ShowCreateProgram(programKind, NameParser.parseTableName(tokens));

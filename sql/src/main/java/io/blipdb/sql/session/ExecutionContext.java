@@ -586,6 +586,20 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     }
 
     @Override
+    public void clearLoginFailures() {
+        Accounts accounts = session.getEngine().getLocalCatalog().getLatest(control.canBlock()).getAccounts();
+        List<AccountName> names = accounts.getAll().stream()
+                .filter(candidate -> candidate.getPasswordPolicy().countsFailures())
+                .map(Account::name)
+                .toList();
+        if (!names.isEmpty()) {
+            control.requireWorkerThread();
+            beginExternalEffect();
+            session.getEngine().getLoginFailures().clearFailures(names);
+        }
+    }
+
+    @Override
     public boolean canStorePartialDates() {
         return true;
     }

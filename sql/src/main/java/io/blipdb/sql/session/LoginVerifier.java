@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.net.InetAddress;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.error.ErrorCode;
@@ -46,7 +47,7 @@ final class LoginVerifier {
         return barrier.thenCompose(isCurrent -> {
             setUnconfirmedLogin(isCurrent ? null : login);
             hadViewLease = engine.getViewLease().isValid();
-            return verifyLocally(login);
+            return verifyLocally(login, isCurrent);
         });
     }
 
@@ -70,12 +71,12 @@ final class LoginVerifier {
             return barrier;
         }
         AccountIdentity identity = session.getAccountIdentity();
-        return barrier.thenCompose(_ -> verifyLocally(login))
+        return barrier.thenCompose(_ -> verifyLocally(login, true))
                 .thenAcceptAsync(
                         result -> {
                             if (!(result instanceof Login.Accepted accepted
                                     && accepted.account().equals(identity))) {
-                                throw login.createCheck(client.getAddress().getAddress(), engine)
+                                throw login.createCheck(client.getAddress().getAddress(), engine, false)
                                         .createAccessError();
                             }
                             confirmLogin(login, accepted);
@@ -111,19 +112,38 @@ final class LoginVerifier {
     private synchronized void confirmLogin(Login login, Login.Accepted accepted) {
         if (unconfirmedLogin == login) {
             session.confirmRoles(accepted.defaultRoles());
+            session.setPasswordExpired(accepted.isPasswordExpired());
             unconfirmedLogin = null;
         }
     }
 
-    private CompletableFuture<Login.Result> verifyLocally(Login login) {
+    private CompletableFuture<Login.Result> verifyLocally(Login login, boolean isCurrent) {
         return new CatalogTask<>(
                         engine,
                         client.getEventLoop(),
                         (catalog, _) ->
                                 login.verify(catalog, client.getAddress().getAddress(), engine))
                 .start()
+                .thenCompose(result -> switch (result) {
+                    case Login.Pending pending -> startTask(pending.task()).thenCompose(_ -> verifyLocally(login, isCurrent));
+                    case Login.Counted counted when isCurrent -> countLogin(login, counted);
+                    // A node without a quorum could not count a failure, so it gives no verdict.
+                    case Login.Counted _ -> engine.getLocalCatalog().refresh(client.getEventLoop()).thenCompose(_ -> {
+                        setUnconfirmedLogin(null);
+                        return verifyLocally(login, true);
+                    });
+                    case Login.Accepted _, Login.Step _ -> CompletableFuture.completedFuture(result);
+                });
+    }
+
+    /** A disconnect does not withdraw the attempt, since the next login could tell from the cache whether it was right. */
+    private CompletableFuture<Login.Result> countLogin(Login login, Login.Counted counted) {
+        InetAddress address = client.getAddress().getAddress();
+        return engine.getLoginFailures()
+                .addLogin(counted.account(), counted.verdict(), address)
+                .thenApply(_ -> counted.continuation().get())
                 .thenCompose(result -> result instanceof Login.Pending pending
-                        ? startTask(pending.task()).thenCompose(_ -> verifyLocally(login))
+                        ? engine.getDigests().startTask(pending.task(), address).thenCompose(_ -> verifyLocally(login, true))
                         : CompletableFuture.completedFuture(result));
     }
 }

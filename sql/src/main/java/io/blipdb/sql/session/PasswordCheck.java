@@ -17,9 +17,14 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the proof of one login with the credentials of an account. */
+/**
+ * Compares the proof of one login with the credentials of an account.
+ *
+ * @param isCounted whether failures block the account. A further challenge must then not reveal that a password is wrong,
+ *     because the client could disconnect at that point, before its failure counts.
+ */
 record PasswordCheck(
-        String user, InetAddress address, PasswordProof proof, DigestCache digests, CredentialVault vault) {
+        String user, InetAddress address, PasswordProof proof, DigestCache digests, CredentialVault vault, boolean isCounted) {
     private static final Login.Step NATIVE_PLUGIN_SWITCH =
             new Login.PluginMismatch(AuthenticationPlugin.MYSQL_NATIVE_PASSWORD.getPluginName());
 
@@ -37,13 +42,16 @@ record PasswordCheck(
         boolean needsFullLogin = credentials.stream()
                 .anyMatch(stored -> vault.openCredential(stored).isEmpty());
         Login.Result nextStep = null;
+        boolean isValid = false;
         for (Credential credential : credentials) {
             try {
                 Optional<Login.Result> step = checkCredential(credential);
+                isValid |= step.isEmpty();
                 if (step.isEmpty()) {
-                    return step;
-                }
-                if (!needsFullLogin || !step.get().equals(NATIVE_PLUGIN_SWITCH)) {
+                    if (!isCounted) {
+                        return step;
+                    }
+                } else if (!needsFullLogin || !step.get().equals(NATIVE_PLUGIN_SWITCH)) {
                     nextStep = requireNonNullElse(nextStep, step.get());
                 }
             } catch (SqlException error) {
@@ -52,10 +60,10 @@ record PasswordCheck(
                 }
             }
         }
-        if (nextStep == null) {
+        if (nextStep == null && !isValid) {
             throw createAccessError();
         }
-        return Optional.of(nextStep);
+        return Optional.ofNullable(nextStep);
     }
 
     private Optional<Login.Result> checkCredential(@Nullable Credential stored) {
@@ -97,7 +105,7 @@ record PasswordCheck(
                 proof.nonce(),
                 plugin.computeResponse(password, proof.nonce()),
                 encrypted == null ? null : CACHING_SHA2_PASSWORD.computeResponse(password, encrypted.nonce()));
-        return new PasswordCheck(user, address, answers, digests, vault);
+        return new PasswordCheck(user, address, answers, digests, vault, isCounted);
     }
 
     private Optional<Login.Result> checkOpenCredential(Credential credential) {
@@ -143,7 +151,7 @@ record PasswordCheck(
         if (digest != null && plugin.isValidResponse(proof.response(), digest, proof.nonce())) {
             return Optional.empty();
         }
-        if (keyResponse != null) {
+        if (keyResponse != null || (isCounted && digest != null)) {
             throw createAccessError();
         }
         return Optional.of(

@@ -96,6 +96,7 @@ public final class Session implements AutoCloseable {
     private long transactionStartNanos = idleSinceNanos;
     private boolean isMultiStatementsAllowed;
     private boolean listsSequences;
+    private boolean isPasswordExpired;
     private boolean holdsSessionLocks;
     private boolean isClosed;
     private CompletableFuture<?> resetLockRelease = CompletableFuture.allOf();
@@ -156,7 +157,8 @@ public final class Session implements AutoCloseable {
         deliverOutcome(
                 preparedStatements
                         .prepareStatement(sql, state)
-                        .thenCompose(statement -> confirmPreparation(sql, statement)),
+                        .thenCompose(statement -> confirmPreparation(sql, statement))
+                        .thenApply(this::checkSandbox),
                 statement -> {
                     if (isClosed) {
                         statement.close();
@@ -165,7 +167,7 @@ public final class Session implements AutoCloseable {
                         statement.releaseInitialPlan();
                     }
                 },
-                errorHandler);
+                error -> errorHandler.accept(PasswordSandbox.hidePlanningError(this, error)));
     }
 
     /** Restores a result of {@link PreparedStatement#exportDefinition}. Its first execution plans it. */
@@ -241,6 +243,18 @@ public final class Session implements AutoCloseable {
     public void setMultiStatementsAllowed(boolean allowed) {
         isMultiStatementsAllowed = allowed;
         onSettingsChanged();
+    }
+
+    /** Returns whether the session is in the {@link PasswordSandbox}. */
+    public boolean isPasswordExpired() {
+        return isPasswordExpired;
+    }
+
+    void setPasswordExpired(boolean isExpired) {
+        if (isPasswordExpired != isExpired) {
+            isPasswordExpired = isExpired;
+            onSettingsChanged();
+        }
     }
 
     boolean listsSequences() {
@@ -367,6 +381,7 @@ public final class Session implements AutoCloseable {
                 loginCollation,
                 isMultiStatementsAllowed,
                 listsSequences,
+                isPasswordExpired,
                 state.getDatabase(),
                 getVariables().copySettings(),
                 state.getUserVariables().copyValues(),
@@ -652,6 +667,16 @@ public final class Session implements AutoCloseable {
                 });
     }
 
+    private PreparedStatement checkSandbox(PreparedStatement statement) {
+        try {
+            PasswordSandbox.checkPlan(this, statement.getInitialPlan());
+        } catch (SqlException error) {
+            statement.close();
+            throw error;
+        }
+        return statement;
+    }
+
     private boolean isRoleActive(RoleGrant grant) {
         return selectedRoles == null ? grant.activeByDefault() : selectedRoles.contains(grant.role());
     }
@@ -661,6 +686,7 @@ public final class Session implements AutoCloseable {
         loginCollation = settings.loginCollation();
         isMultiStatementsAllowed = settings.allowsMultiStatements();
         listsSequences = settings.listsSequences();
+        setPasswordExpired(settings.isPasswordExpired());
         replaceState(null);
         restoreSettings(settings);
         recorder.markSettingsExported();
@@ -685,6 +711,7 @@ public final class Session implements AutoCloseable {
     private void acceptLogin(Login login, Login.Accepted accepted) {
         setAccountIdentity(accepted.account(), accepted.maxConnectionCount());
         setActiveRoles(accepted.defaultRoles());
+        setPasswordExpired(accepted.isPasswordExpired());
         loginCollation = login.collation();
         // COM_CHANGE_USER does not name the client again.
         listsSequences |= login.listsSequences();

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.PasswordHashes;
+import io.blipdb.sql.account.Credential;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
@@ -238,6 +240,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     @Override
     public Account getAccount() {
         return context.getAccount();
+    }
+
+    @Override
+    public String formatPasswordHash(Credential credential) {
+        return PasswordHashes.formatHash(credential, session.getEngine().getCredentialVault());
     }
 
     @Override

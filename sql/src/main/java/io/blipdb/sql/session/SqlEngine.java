@@ -61,6 +61,7 @@ public final class SqlEngine implements AutoCloseable {
     private final SpillDirectory spillDirectory;
     private final DigestCache digests = new DigestCache();
     private final CredentialVault credentialVault;
+    private final LoginFailureCounter loginFailures;
     private final DigestTable statementDigests = new DigestTable();
     private final SessionRegistry sessions;
     private final PeerSessions peerSessions;
@@ -109,6 +110,7 @@ public final class SqlEngine implements AutoCloseable {
         credentialVault = new CredentialVault(options.credentialCipher());
         catalogService = new CatalogService(transactionManager, catalogCache, credentialVault, this::getStatementCount);
         workers = new WorkerPool(options.workerThreadCount());
+        loginFailures = new LoginFailureCounter(transactionManager, workers::execute);
         planCache = new PlanCache(new StatementPlanner(
                 transactionManager, catalogService, workers::executeOnPlatformThread, binaryLogProvider));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
@@ -286,6 +288,10 @@ public final class SqlEngine implements AutoCloseable {
 
     CredentialVault getCredentialVault() {
         return credentialVault;
+    }
+
+    LoginFailureCounter getLoginFailures() {
+        return loginFailures;
     }
 
     DigestCache getDigests() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -161,12 +162,23 @@ final class StatementPipeline {
             control.requireWorkerThread();
         }
         control.admitPlanning(request.getEndOffset() - request.getOffset());
-        Plan plan = attempt.resolveInitialPlan();
+        Plan plan = resolvePermittedPlan();
         needsWorker = false;
         if (transaction.isAborted() && plan.canFailTransaction(request.getParameters())) {
             transaction.checkNotAborted();
         }
         return null;
+    }
+
+    private Plan resolvePermittedPlan() {
+        Plan plan;
+        try {
+            plan = attempt.resolveInitialPlan();
+        } catch (SqlException error) {
+            throw PasswordSandbox.hidePlanningError(session, error);
+        }
+        PasswordSandbox.checkPlan(session, plan);
+        return plan;
     }
 
     /** A new snapshot proves the local accounts current. A replay has a barrier at its start. */
@@ -276,7 +288,10 @@ final class StatementPipeline {
         needsWorker = false;
         control.admitExecution(
                 request.getPlan().workHistory(), request.getPlan().usesTransaction());
+        // The confirmation of the login may have found the password expired since the statement was planned.
+        PasswordSandbox.checkPlan(session, request.getPlan());
         attempt.execute();
+        PasswordSandbox.finishStatement(session, request.getPlan());
         control.recordCompletion();
         return null;
     }

@@ -18,6 +18,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlParserTest {
+    @Test
+    void secondIntoClauseHasTheErrorNumberOfMySql() {
+        assertThatThrownBy(() ->
+                        SqlParser.parsePrepared("SELECT 1 INTO @a FROM DUAL INTO @b", ParserOptions.ofSqlMode("")))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.getNumber()).isEqualTo(3953));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             a OR b XOR c AND d;          a OR (b XOR (c AND d))

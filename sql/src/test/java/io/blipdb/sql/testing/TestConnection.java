@@ -31,18 +31,22 @@ public final class TestConnection implements AutoCloseable {
     }
 
     public void logIn(String user, String password, @Nullable String database) {
-        logIn(user, password, database, false);
+        logIn(user, password, database, false, false);
     }
 
     public void logInAsJdbcDriver() {
-        logIn("root", "", "test", true);
+        logIn("root", "", "test", true, false);
     }
 
-    private void logIn(String user, String password, @Nullable String database, boolean listsSequences) {
+    public void logInWithExpiredPassword(String user, String password) {
+        logIn(user, password, null, false, true);
+    }
+
+    private void logIn(String user, String password, @Nullable String database, boolean listsSequences, boolean handlesExpiry) {
         PasswordProof proof = new PasswordProof("", NONCE, new byte[0], null);
         while (true) {
             Login.Result result = awaitResult(
-                    client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false, listsSequences)));
+                    client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false, listsSequences, handlesExpiry)));
             if (result instanceof Login.PluginMismatch(String pluginName)) {
                 proof = proof.withResponse(pluginName, computeResponse(pluginName, password, NONCE));
             } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
@@ -55,7 +59,7 @@ public final class TestConnection implements AutoCloseable {
 
     /** Presents {@code proof} once. */
     public Login.Result logIn(String user, PasswordProof proof) {
-        return awaitResult(client.logIn(new Login(user, proof, null, Collation.DEFAULT, false, false, false)));
+        return awaitResult(client.logIn(new Login(user, proof, null)));
     }
 
     /** Runs one or more statements, separated by semicolons, and returns the answer to the last. */

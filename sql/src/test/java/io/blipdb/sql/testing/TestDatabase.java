@@ -1,5 +1,6 @@
 package io.blipdb.sql.testing;
 
+import io.blipdb.sql.error.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.reflect.Reflection;
@@ -63,6 +64,15 @@ public final class TestDatabase implements AutoCloseable {
         connections.add(connection);
         connection.logIn(user, password, database);
         return connection;
+    }
+
+    /** Returns the number of the error with which a login fails, or 0 if it succeeds. */
+    public int getLoginErrorNumber(String user, String password) {
+        try (TestConnection _ = connect(user, password, null)) {
+            return 0;
+        } catch (SqlException error) {
+            return error.getNumber();
+        }
     }
 
     /** Waits until the process list shows a session in {@code state}, such as "waiting for row lock". */

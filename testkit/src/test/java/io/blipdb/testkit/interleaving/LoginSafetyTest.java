@@ -190,7 +190,7 @@ class LoginSafetyTest {
         connection
                 .getSession()
                 .logIn(
-                        new Login("clerk", proof, null, Collation.DEFAULT, false, false, false),
+                        new Login("clerk", proof, null),
                         result -> isAccepted.complete(result instanceof Login.Accepted),
                         _ -> isAccepted.complete(false));
         return cluster.awaitResult(isAccepted);

@@ -59,7 +59,7 @@ final class SimulatedConnection implements Client {
                 "caching_sha2_password", new byte[AuthenticationPlugin.NONCE_BYTES], new byte[0], null);
         var result = new CompletableFuture<Login.Result>();
         session.logIn(
-                new Login(user, proof, null, Collation.DEFAULT, false, false, false),
+                new Login(user, proof, null),
                 result::complete,
                 result::completeExceptionally);
         return result;

@@ -777,11 +777,18 @@ class MariaDbFollowerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"ALTER USER seller@localhost PASSWORD EXPIRE", "GRANT BINLOG ADMIN ON *.* TO seller@localhost"})
+    @CsvSource({"PASSWORD EXPIRE, Y, 1", "PASSWORD EXPIRE INTERVAL 5 DAY, N, 5", "PASSWORD EXPIRE NEVER, N, 0"})
+    void passwordExpiryIsFollowed(String option, String expectedFlag, String expectedLifetime) throws Exception {
+        followScript("ALTER USER seller@localhost PASSWORD EXPIRE INTERVAL 1 DAY; ALTER USER seller@localhost " + option);
+
+        assertThat(executeSql(followed.getNode(), "SELECT password_expired, password_lifetime FROM mysql.user WHERE user = 'seller'"))
+                .containsExactly(expectedFlag, expectedLifetime);
+    }
+
+    @Test
     @ExpectedFailure(issue = "follower_stops_at_account_statements", message = "the follower's error.*support")
-    void passwordExpiryOrPrivilegeOfMariaDbIsFollowed(String sql) throws Exception {
-        followScript(sql);
+    void privilegeOfMariaDbIsFollowed() throws Exception {
+        followScript("GRANT BINLOG ADMIN ON *.* TO seller@localhost");
     }
 
     @ParameterizedTest

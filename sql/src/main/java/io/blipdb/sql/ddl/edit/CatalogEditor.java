@@ -252,7 +252,16 @@ public final class CatalogEditor {
         addedBytes = previousAddedBytes;
     }
 
+    /** Ends the block of an account after failed logins, and restarts their count. */
+    public void clearLoginFailures(AccountName name) {
+        byte[] key = CatalogKeys.encodeLoginFailureKey(name);
+        if (transaction.get(key, ColumnMask.ALL, LockMode.PLAIN) != null) {
+            transaction.delete(key);
+        }
+    }
+
     public void removeAccount(AccountName name) {
+        clearLoginFailures(name);
         accounts.remove(name);
         if (accounts.isEmpty()) {
             // Without stored accounts, the initial root password would become valid again.

@@ -28,13 +28,22 @@ public sealed interface AccountStatement extends Statement {
         DISCARD
     }
 
-    /** REQUIRE SSL or NONE, the limits, and ACCOUNT LOCK or UNLOCK; null means not written. */
+    /** REQUIRE SSL or NONE, the limits, the password options, and ACCOUNT LOCK or UNLOCK; null means not written. */
     record AccountOptions(
             @Nullable Boolean requireTls,
             ResourceLimits limits,
+            PasswordOptions password,
             @Nullable Boolean locked) {
-        public static final AccountOptions NONE = new AccountOptions(null, ResourceLimits.NONE, null);
+        public static final AccountOptions NONE = new AccountOptions(null, ResourceLimits.NONE, PasswordOptions.NONE, null);
     }
+
+    /** PASSWORD EXPIRE, FAILED_LOGIN_ATTEMPTS and PASSWORD_LOCK_TIME, with -1 for UNBOUNDED; null means not written. */
+    record PasswordOptions(@Nullable Expiry expiry, @Nullable Integer maxFailureCount, @Nullable Integer lockDays) {
+        public static final PasswordOptions NONE = new PasswordOptions(null, null, null);
+    }
+
+    /** A plain PASSWORD EXPIRE {@code isImmediate}. Otherwise {@code lifetimeDays} is null for DEFAULT and 0 for NEVER. */
+    record Expiry(boolean isImmediate, @Nullable Integer lifetimeDays) {}
 
     /** MAX_USER_CONNECTIONS, MAX_STATEMENT_TIME and MAX_CONCURRENT_STATEMENTS; null means not written. */
     record ResourceLimits(
@@ -55,8 +64,8 @@ public sealed interface AccountStatement extends Statement {
             @Nullable UserName roleAdmin)
             implements AccountStatement {}
 
-    /** ALTER USER or SET PASSWORD. */
-    record AlterUser(List<UserSpecification> users, boolean ifExists, AccountOptions options)
+    /** ALTER USER or SET PASSWORD. It grants {@code defaultRoles} like CREATE USER, from which pt-show-grants derives it. */
+    record AlterUser(List<UserSpecification> users, List<UserName> defaultRoles, boolean ifExists, AccountOptions options)
             implements AccountStatement {}
 
     record DropUser(List<UserName> users, boolean ifExists, boolean isRole) implements AccountStatement {}

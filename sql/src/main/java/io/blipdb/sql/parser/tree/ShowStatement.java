@@ -67,6 +67,8 @@ public sealed interface ShowStatement extends Statement {
 
     record ShowCreateProgram(ProgramKind kind, TableName name) implements ShowStatement {}
 
+    record ShowCreateUser(@Nullable UserName user) implements ShowStatement {}
+
     record ShowGrants(@Nullable UserName user) implements ShowStatement {}
 
     /** SHOW WARNINGS or ERRORS, or their {@code COUNT(*)} form; {@code rowCount} is the maximum long without LIMIT. */

@@ -50,6 +50,9 @@ public interface CommandContext extends StatementContext {
     /** Runs the next part of the CALL that the statement belongs to. */
     void resumeCall(ResultSink sink);
 
+    /** Ends the blocks of all accounts after failed logins, and restarts their counts. */
+    void clearLoginFailures();
+
     /** Returns the session's account as stored, with its inactive roles too. */
     Account getStoredAccount();
 

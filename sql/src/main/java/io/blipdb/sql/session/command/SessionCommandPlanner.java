@@ -67,7 +67,7 @@ public final class SessionCommandPlanner {
             case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);
             case SessionStatement.DropEvent drop -> planDropEvent(drop, planning);
             case SessionStatement.FlushWithReadLock _ -> TableLockCommands.planGlobalReadLock(planning);
-            case Flush _ -> planFlush(planning);
+            case Flush flush -> planFlush(flush, planning);
             case Prepare prepare -> planPrepare(prepare, planning);
             case Deallocate(String name) -> SessionCommand.ofLocal(context -> context.closeNamedStatement(name));
             // The session replaces EXECUTE with the statement that it names, unless EXECUTE itself is being prepared.
@@ -103,10 +103,14 @@ public final class SessionCommandPlanner {
         });
     }
 
-    /** Privileges and tables are never cached beyond their catalog version, so only the implicit commit remains. */
-    private static SessionCommand planFlush(PlanningContext planning) {
+    /** Privileges and tables are never cached beyond their catalog version, so little but the implicit commit remains. */
+    private static SessionCommand planFlush(Flush flush, PlanningContext planning) {
         planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.RELOAD));
-        return SessionCommand.afterCommit(_ -> {});
+        return SessionCommand.afterCommit(context -> {
+            if (flush.targets().contains(SessionStatement.FlushTarget.PRIVILEGES)) {
+                context.clearLoginFailures();
+            }
+        });
     }
 
     private static SessionCommand planDropEvent(SessionStatement.DropEvent drop, PlanningContext planning) {
