@@ -272,3 +272,18 @@ tests:
         eval_time: 37h30m
         exp_samples:
           - {value: 1, labels: '{alertname="BlipDBBackupOverdue", severity="warning", cluster="a"}'}
+
+  - name: an audit log is blocked while it is far behind, and after it has lost records
+    interval: 1m
+    input_series:
+      - {series: 'blipdb_status{instance="db1", variable="blipdb_audit_delay_seconds"}', values: 0 8 60}
+      - {series: 'blipdb_status{instance="db2", variable="blipdb_audit_lost_records"}', values: 0 0 5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {value: 1, labels: '{alertname="BlipDBAuditLogBlocked", severity="critical", instance="db1", variable="blipdb_audit_delay_seconds"}'}
+          - {value: 1, labels: '{alertname="BlipDBAuditLogBlocked", severity="critical", instance="db2", variable="blipdb_audit_lost_records"}'}

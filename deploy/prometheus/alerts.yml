@@ -126,6 +126,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log archive of {{ $labels.instance }} has a new gap. Take a backup."
+      - alert: BlipDBAuditLogBlocked
+        expr: blipdb_status{variable="blipdb_audit_delay_seconds"} > 30 or increase(blipdb_status{variable="blipdb_audit_lost_records"}[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The audit log of {{ $labels.instance }} is not written, or has lost records. Audited statements wait or fail."
       # Fires only for a cluster that has had a backup.
       - alert: BlipDBBackupOverdue
         expr: time() - max by (cluster) (blipdb_last_backup_timestamp_seconds > 0) > 36 * 3600

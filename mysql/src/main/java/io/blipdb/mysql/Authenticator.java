@@ -194,7 +194,7 @@ final class Authenticator {
                 getCapabilities().contains(Capabilities.INTERACTIVE),
                 isEncrypted,
                 request.isJdbcDriver(),
- getCapabilities().contains(Capabilities.CAN_HANDLE_EXPIRED_PASSWORDS));
+                getCapabilities().contains(Capabilities.CAN_HANDLE_EXPIRED_PASSWORDS));
         output.getSession()
                 .logIn(
                         login,

@@ -39,6 +39,8 @@ public final class ConfigReader {
             "tls_key",
             "max_connections",
             "slow_query_threshold",
+            "audit_dir",
+            "audit_retention",
             "drain_timeout",
             "warm_up_timeout",
             "handover_timeout",
@@ -176,7 +178,9 @@ public final class ConfigReader {
                 table.getInteger("max_connections", 1, 1_000_000).orElse(20_000),
                 table.getDuration("slow_query_threshold", "1ms", Duration.ofSeconds(1)),
                 table.getDuration("drain_timeout", "0s", Duration.ofSeconds(5)),
-                table.getDuration("warm_up_timeout", "0s", Duration.ofSeconds(60)));
+                table.getDuration("warm_up_timeout", "0s", Duration.ofSeconds(60)),
+                table.findPath("audit_dir", file),
+                table.getSizeBytes("audit_retention", "4MiB").orElse(1L << 30));
     }
 
     static MemberConfig parseMember(TomlTable table, int minId, int maxId) {

@@ -53,7 +53,9 @@ public record NodeConfig(
             int maxConnections,
             Duration slowQueryThreshold,
             Duration drainTimeout,
-            Duration warmUpTimeout) {}
+            Duration warmUpTimeout,
+            Optional<Path> auditDirectory,
+            long auditRetentionBytes) {}
 
     /** Explicit limits. An absent one is derived from the machine. */
     public record ResourceLimits(

@@ -14,8 +14,8 @@ import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.admin.NodeControl;
 import io.blipdb.server.archive.BackupHistory;
-import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.metadata.WritesetText;
+import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.storage.rocks.Backups;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Performs an operator's requests on this process's node, and logs them. */
-record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog) implements NodeControl {
+record LocalControl(ProtocolGroup group, Replica replica, SqlEngine engine) implements NodeControl {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeControl.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -101,7 +101,7 @@ record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog
     @Override
     public void resetRootAccount(String password) {
         checkArgument(!password.isEmpty(), "the root password must not be empty");
-        catalog.resetRootAccount(password);
+        engine.resetRootAccount(password);
         LOGGER.warn("Reset the password and privileges of root at the request of a local operator");
     }
 

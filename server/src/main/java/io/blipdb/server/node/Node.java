@@ -1,5 +1,7 @@
 package io.blipdb.server.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.Closer;
 import io.blipdb.binlog.NodeBinaryLogProvider;
 import io.blipdb.binlog.follower.Follower;
@@ -30,12 +32,15 @@ import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.account.SecretCipher;
+import io.blipdb.sql.audit.AuditSettings;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -164,9 +169,7 @@ public final class Node {
                 replica.getTrafficMessenger());
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
         ControlEndpoint control = new ControlEndpoint(
-                new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()),
-                backlogGuard,
-                config.dataDirectory());
+                new LocalControl(runtime.getGroup(), replica, engine), backlogGuard, config.dataDirectory());
         closer.register(AdminServer.start(
                 config.resolveListenAddress(config.local().ports().admin()), new NodeEndpoint(monitor, control)));
     }
@@ -211,6 +214,13 @@ public final class Node {
 
     private static SqlEngineOptions createEngineOptions(NodeConfig config, NodeResources resources) throws IOException {
         config.getCredentials().checkEncryptionKeyPermissions();
+        Path auditDirectory =
+                config.sql().auditDirectory().orElse(config.dataDirectory().resolve("audit"));
+        checkArgument(
+                config.sql().auditDirectory().isEmpty()
+                        || (Files.isDirectory(auditDirectory) && Files.isWritable(auditDirectory)),
+                "audit_dir %s is not a writable directory",
+                auditDirectory);
         return new SqlEngineOptions(
                 config.local().name(),
                 config.getCredentials().readRootPassword(),
@@ -218,7 +228,8 @@ public final class Node {
                 config.sql().slowQueryThreshold(),
                 config.dataDirectory(),
                 new SecretCipher(config.getCredentials().readEncryptionKey()),
-                config.dataDirectory().resolve("connection-ids"));
+                config.dataDirectory().resolve("connection-ids"),
+                new AuditSettings(auditDirectory, config.sql().auditRetentionBytes()));
     }
 
     private static Function<ChannelService, MySqlServerOptions> loadServerOptions(

@@ -232,7 +232,20 @@ public record Account(
     }
 
     public Account withPasswordPolicy(PasswordPolicy policy) {
-        return new Account(name, id, credential, retainedCredential, maxConnectionCount, locked, tlsRequired, grants, roles, createdAsRole, revokedDefaultRole, statementLimits, policy);
+        return new Account(
+                name,
+                id,
+                credential,
+                retainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                grants,
+                roles,
+                createdAsRole,
+                revokedDefaultRole,
+                statementLimits,
+                policy);
     }
 
     public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {

@@ -1,26 +1,24 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.parser.tree.AccountStatement.PasswordOptions;
-import io.blipdb.sql.parser.tree.AccountStatement;
-import com.google.common.collect.Comparators;
-import java.time.Instant;
-import java.util.Objects;
-import io.blipdb.sql.ddl.edit.CatalogEditor;
-import io.blipdb.sql.account.PasswordPolicy;
-import io.blipdb.sql.account.PasswordHashes;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Comparators;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.PasswordHashes;
+import io.blipdb.sql.account.PasswordPolicy;
 import io.blipdb.sql.account.StatementLimits;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.OldPassword;
+import io.blipdb.sql.parser.tree.AccountStatement.PasswordOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
-import java.util.HexFormat;
-import java.util.regex.Pattern;
+import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the passwords and options of an account statement to an account. */
@@ -28,7 +26,11 @@ final class LoginSettings {
     private LoginSettings() {}
 
     static Account applySettings(
-            Account account, UserSpecification user, AccountOptions options, CatalogEditor editor, DefinitionContext context) {
+            Account account,
+            UserSpecification user,
+            AccountOptions options,
+            CatalogEditor editor,
+            DefinitionContext context) {
         if (Objects.equals(options.locked(), false)
                 || options.password().maxFailureCount() != null
                 || options.password().lockDays() != null) {
@@ -55,7 +57,8 @@ final class LoginSettings {
         return new PasswordPolicy(
                 (expiry != null && expiry.isImmediate()) || (policy.expired() && !user.isIdentified()),
                 expiry == null || expiry.isImmediate() ? policy.lifetimeDays() : expiry.lifetimeDays(),
-                requireNonNullElse(user.isIdentified() ? null : policy.changeEpochSecond(), changeTime.getEpochSecond()),
+                requireNonNullElse(
+                        user.isIdentified() ? null : policy.changeEpochSecond(), changeTime.getEpochSecond()),
                 requireNonNullElse(options.maxFailureCount(), policy.maxFailureCount()),
                 requireNonNullElse(options.lockDays(), policy.lockDays()));
     }

@@ -68,8 +68,8 @@ final class UserStatements {
             AccountStatement.CreateUser statement,
             UserSpecification user) {
         AccountName name = context.resolveAccount(user.user());
-        Account account =
-                LoginSettings.applySettings(createAccount(editor, context, name), user, statement.options(), editor, context);
+        Account account = LoginSettings.applySettings(
+                createAccount(editor, context, name), user, statement.options(), editor, context);
         editor.putAccount(statement.isRole() ? account.toRole() : account);
         addDefaultRoles(editor, context, user, statement.defaultRoles());
         // MariaDB also accepts an administrator that does not exist.
@@ -111,9 +111,10 @@ final class UserStatements {
                         findManagedAccount(editor, context, user.user(), skippedNames)
                                 .filter(account -> !(statement.ifExists() && hasOtherKind(account, false, context)))
                                 .ifPresent(account -> {
- editor.putAccount(LoginSettings.applySettings(account, user, statement.options(), editor, context));
- addDefaultRoles(editor, context, user, statement.defaultRoles());
- });
+                                    editor.putAccount(LoginSettings.applySettings(
+                                            account, user, statement.options(), editor, context));
+                                    addDefaultRoles(editor, context, user, statement.defaultRoles());
+                                });
                     }
                 });
     }

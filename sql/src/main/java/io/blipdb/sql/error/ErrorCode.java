@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public enum ErrorCode {
     DB_CREATE_EXISTS(1007, "HY000", "Can't create database '%s'; database exists"),
     DB_DROP_EXISTS(1008, "HY000", "Can't drop database '%s'; database doesn't exist"),
+    ERROR_ON_WRITE(1026, "HY000", "Error writing the audit log (%s). The statement was not executed"),
     KEY_NOT_FOUND(1032, "HY000", "Can't find record in '%s'"),
     OUT_OF_SORTMEMORY(1038, "HY001", "Out of sort memory, consider increasing server sort buffer size"),
     CON_COUNT_ERROR(1040, "08004", "Too many connections"),
@@ -288,7 +289,8 @@ public enum ErrorCode {
     INDEX_CORRUPT(1712, "HY000", "The stored values of virtual column '%s' differ from its expression"),
     MALFORMED_GTID_SET_SPECIFICATION(1772, "HY000", "Malformed GTID set specification '%s'."),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
-    MUST_CHANGE_PASSWORD(1820, "HY000", "You must reset your password using ALTER USER statement before executing this statement."),
+    MUST_CHANGE_PASSWORD(
+            1820, "HY000", "You must reset your password using ALTER USER statement before executing this statement."),
     FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),
     FK_DUP_NAME(1826, "HY000", "Duplicate foreign key constraint name '%s'"),
     PASSWORD_FORMAT(1827, "HY000", "The password hash doesn't have the expected format."),
@@ -301,7 +303,10 @@ public enum ErrorCode {
     FK_COLUMN_CANNOT_CHANGE_CHILD(
             1833, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"),
     MALFORMED_PACKET(1835, "HY000", "Malformed communication packet."),
-    MUST_CHANGE_PASSWORD_LOGIN(1862, "HY000", "Your password has expired. To log in you must change it using a client that supports expired passwords."),
+    MUST_CHANGE_PASSWORD_LOGIN(
+            1862,
+            "HY000",
+            "Your password has expired. To log in you must change it using a client that supports expired passwords."),
     AES_INVALID_IV(
             1882, "HY000", "The initialization vector supplied to %s is too short. Must be at least %s bytes long"),
     FK_DEPTH_EXCEEDED(3008, "HY000", "Foreign key cascade delete/update exceeds max depth of %s."),
@@ -488,7 +493,10 @@ public enum ErrorCode {
             3948, "42000", "Loading local data is disabled; this must be enabled on both the client and server sides"),
     MULTIPLE_INTO_CLAUSES(3953, "HY000", "Multiple INTO clauses in one query block."),
     MISPLACED_INTO(3954, "HY000", "Misplaced INTO clause, INTO is not allowed inside subqueries"),
-    ACCOUNT_BLOCKED_BY_PASSWORD_LOCK(3955, "HY000", "Access denied for user '%s'@'%s'. Account is blocked for %s day(s) (%s day(s) remaining) due to %s consecutive failed logins."),
+    ACCOUNT_BLOCKED_BY_PASSWORD_LOCK(
+            3955,
+            "HY000",
+            "Access denied for user '%s'@'%s'. Account is blocked for %s day(s) (%s day(s) remaining) due to %s consecutive failed logins."),
     DEPENDENT_BY_CHECK_CONSTRAINT(
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
     MISSING_JSON_VALUE(3966, "22035", "No value was found by '%s' on the specified path."),

@@ -1,12 +1,12 @@
 package io.blipdb.sql.executor;
 
-import io.blipdb.sql.account.Credential;
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.error.ErrorCode;

@@ -1,21 +1,21 @@
 package io.blipdb.sql.metadata;
 
-import java.time.Instant;
-import io.blipdb.sql.account.RoleGrant;
-import io.blipdb.sql.account.PasswordPolicy;
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Grant;
+import io.blipdb.sql.account.PasswordPolicy;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.StatementLimits;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.SqlQuoting;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,7 +52,12 @@ final class AccountRows {
     static void addRoleGrants(MetadataSource source, RowList rows) {
         for (Account account : source.catalog().getAccounts().getAll()) {
             for (RoleGrant grant : account.roles()) {
-                rows.addRow(grant.role().host(), grant.role().user(), account.name().host(), account.name().user(), grant.adminOption() ? "Y" : "N");
+                rows.addRow(
+                        grant.role().host(),
+                        grant.role().user(),
+                        account.name().host(),
+                        account.name().user(),
+                        grant.adminOption() ? "Y" : "N");
             }
         }
     }

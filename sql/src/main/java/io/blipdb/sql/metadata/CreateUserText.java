@@ -17,7 +17,8 @@ final class CreateUserText {
 
     static String formatStatement(Account account, SessionMetadata session) {
         PasswordPolicy policy = account.getPasswordPolicy();
-        List<RoleGrant> defaultRoles = account.roles().stream().filter(RoleGrant::activeByDefault).toList();
+        List<RoleGrant> defaultRoles =
+                account.roles().stream().filter(RoleGrant::activeByDefault).toList();
         return "CREATE USER " + SqlQuoting.quoteAccount(account.name())
                 + " IDENTIFIED WITH '" + account.credential().plugin().getPluginName() + "'"
                 + formatHash(account, session)
@@ -47,7 +48,8 @@ final class CreateUserText {
         String text = formatOption("MAX_USER_CONNECTIONS", account.maxConnectionCount())
                 + (limits.timeoutMillis() == 0
                         ? ""
-                        : " MAX_STATEMENT_TIME " + BigDecimal.valueOf(limits.timeoutMillis(), 3).toPlainString())
+                        : " MAX_STATEMENT_TIME "
+                                + BigDecimal.valueOf(limits.timeoutMillis(), 3).toPlainString())
                 + formatOption("MAX_CONCURRENT_STATEMENTS", limits.maxConcurrentCount());
         return text.isEmpty() ? "" : " WITH" + text;
     }

@@ -89,10 +89,13 @@ final class AccountOptionParser {
             } else if (tokens.accept("FAILED_LOGIN_ATTEMPTS")) {
                 maxFailureCount = parseInteger(tokens, "FAILED_LOGIN_ATTEMPTS", 0, MAX_LOCK_OPTION_VALUE);
             } else if (tokens.accept("PASSWORD_LOCK_TIME")) {
-                lockDays = tokens.accept("UNBOUNDED") ? -1 : parseInteger(tokens, "PASSWORD_LOCK_TIME", 0, MAX_LOCK_OPTION_VALUE);
+                lockDays = tokens.accept("UNBOUNDED")
+                        ? -1
+                        : parseInteger(tokens, "PASSWORD_LOCK_TIME", 0, MAX_LOCK_OPTION_VALUE);
             } else if (!acceptDefaultReusePolicy(tokens)) {
                 tokens.rejectUnsupported("the account option ", "PASSWORD", "DEFAULT", "COMMENT", "ATTRIBUTE");
-                return new AccountOptions(requireTls, limits, new PasswordOptions(expiry, maxFailureCount, lockDays), locked);
+                return new AccountOptions(
+                        requireTls, limits, new PasswordOptions(expiry, maxFailureCount, lockDays), locked);
             }
         }
     }

@@ -1,9 +1,6 @@
 package io.blipdb.sql.parser;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ascii;
-import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
@@ -15,12 +12,9 @@ import io.blipdb.sql.parser.tree.AccountStatement.PrivilegeLevel;
 import io.blipdb.sql.parser.tree.AccountStatement.ResourceLimits;
 import io.blipdb.sql.parser.tree.AccountStatement.Revoke;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
-import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,12 +72,19 @@ final class AccountParser {
         ResourceLimits limits = ResourceLimits.NONE;
         if (tokens.accept("WITH")) {
             withGrantOption = tokens.acceptSequence("GRANT", "OPTION");
-            limits = withGrantOption && !AccountOptionParser.isAtResourceLimit(tokens) ? limits : AccountOptionParser.parseResourceLimits(tokens);
+            limits = withGrantOption && !AccountOptionParser.isAtResourceLimit(tokens)
+                    ? limits
+                    : AccountOptionParser.parseResourceLimits(tokens);
             withGrantOption |= tokens.acceptSequence("GRANT", "OPTION");
         }
         tokens.rejectUnsupported("GRANT ... ", "AS");
         return new Grant(
-                privileges, selectColumns, level, users, new AccountOptions(requireTls, limits, AccountStatement.PasswordOptions.NONE, null), withGrantOption);
+                privileges,
+                selectColumns,
+                level,
+                users,
+                new AccountOptions(requireTls, limits, AccountStatement.PasswordOptions.NONE, null),
+                withGrantOption);
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {

@@ -1,12 +1,12 @@
 package io.blipdb.sql.parser;
 
-import io.blipdb.sql.parser.tree.AccountStatement.PasswordOptions;
-import io.blipdb.sql.parser.tree.AccountStatement.Expiry;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.CreateUser;
+import io.blipdb.sql.parser.tree.AccountStatement.Expiry;
+import io.blipdb.sql.parser.tree.AccountStatement.PasswordOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
 import io.blipdb.sql.parser.tree.RoleSelection;
 import io.blipdb.sql.parser.tree.UserName;
@@ -36,7 +36,11 @@ final class RoleParser {
                 tokens.parseList(_ -> new UserSpecification(AccountParser.parseUserName(tokens))),
                 List.of(),
                 ifNotExists,
-                new AccountOptions(null, AccountStatement.ResourceLimits.NONE, new PasswordOptions(new Expiry(true, null), null, null), true),
+                new AccountOptions(
+                        null,
+                        AccountStatement.ResourceLimits.NONE,
+                        new PasswordOptions(new Expiry(true, null), null, null),
+                        true),
                 orReplace,
                 true,
                 tokens.acceptSequence("WITH", "ADMIN") ? AccountParser.parseUserName(tokens) : null);

@@ -587,7 +587,10 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
 
     @Override
     public void clearLoginFailures() {
-        Accounts accounts = session.getEngine().getLocalCatalog().getLatest(control.canBlock()).getAccounts();
+        Accounts accounts = session.getEngine()
+                .getLocalCatalog()
+                .getLatest(control.canBlock())
+                .getAccounts();
         List<AccountName> names = accounts.getAll().stream()
                 .filter(candidate -> candidate.getPasswordPolicy().countsFailures())
                 .map(Account::name)

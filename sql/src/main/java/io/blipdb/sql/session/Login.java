@@ -1,9 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.LoginFailureCounter.Verdict;
-import io.blipdb.sql.session.variable.SystemVariable;
-import java.util.function.Supplier;
-import java.time.Instant;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountIdentity;
@@ -14,10 +10,13 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.LoginFailureCounter.Verdict;
+import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.Collation;
 import java.net.InetAddress;
+import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,8 +101,8 @@ public record Login(
         if (account.locked()) {
             throw new SqlException(ErrorCode.ACCOUNT_HAS_BEEN_LOCKED, user, address.getHostAddress());
         }
-        boolean isPasswordExpired = account.getPasswordPolicy()
-                .isExpiredAt(Instant.now(), (int) engine.getGlobalVariables().getInteger(SystemVariable.DEFAULT_PASSWORD_LIFETIME));
+        boolean isPasswordExpired = account.getPasswordPolicy().isExpiredAt(Instant.now(), (int)
+                engine.getGlobalVariables().getInteger(SystemVariable.DEFAULT_PASSWORD_LIFETIME));
         if (isPasswordExpired && !handlesExpiredPassword) {
             throw new SqlException(ErrorCode.MUST_CHANGE_PASSWORD_LOGIN);
         }
@@ -117,7 +116,7 @@ public record Login(
                 account.listDefaultRoles(),
                 account.maxConnectionCount(),
                 database == null ? null : catalog.getDatabase(Database.normalizeName(database)),
- isPasswordExpired);
+                isPasswordExpired);
     }
 
     PasswordCheck createCheck(InetAddress address, SqlEngine engine, boolean isCounted) {

@@ -108,7 +108,8 @@ final class LoginFailureCounter {
     private List<Optional<SqlException>> applyBatch(AccountName name, List<Attempt> batch, Transaction transaction) {
         byte[] key = CatalogKeys.encodeLoginFailureKey(name);
         byte[] stored = transaction.get(key, ColumnMask.ALL, LockMode.PLAIN);
-        LoginFailures failures = stored == null ? LoginFailures.NONE : CatalogCodec.decodeRecord(stored, LoginFailures.class);
+        LoginFailures failures =
+                stored == null ? LoginFailures.NONE : CatalogCodec.decodeRecord(stored, LoginFailures.class);
         boolean needsWrite = unwrittenAccounts.contains(name);
         Instant now = Instant.now();
         List<Optional<SqlException>> errors = new ArrayList<>();
@@ -120,7 +121,8 @@ final class LoginFailureCounter {
                 needsWrite |= !next.equals(failures);
                 failures = next;
             }
-            errors.add(Optional.ofNullable(failures.findBlockError(policy, now, name.user(), attempt.address().getHostAddress())));
+            errors.add(Optional.ofNullable(failures.findBlockError(
+                    policy, now, name.user(), attempt.address().getHostAddress())));
         }
         if (needsWrite) {
             unwrittenAccounts.add(name);

@@ -1,10 +1,10 @@
 package io.blipdb.sql.session;
 
-import java.net.InetAddress;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +84,7 @@ final class LoginVerifier {
                         client::runOnEventLoop)
                 .whenComplete((_, failure) -> {
                     if (failure != null && Failures.unwrap(failure) instanceof SqlException error) {
+                        session.getAudit().recordFailedLogin(login, error);
                         client.runOnEventLoop(() -> session.closeWithError(error));
                     }
                 });
@@ -125,13 +126,15 @@ final class LoginVerifier {
                                 login.verify(catalog, client.getAddress().getAddress(), engine))
                 .start()
                 .thenCompose(result -> switch (result) {
-                    case Login.Pending pending -> startTask(pending.task()).thenCompose(_ -> verifyLocally(login, isCurrent));
+                    case Login.Pending pending ->
+                        startTask(pending.task()).thenCompose(_ -> verifyLocally(login, isCurrent));
                     case Login.Counted counted when isCurrent -> countLogin(login, counted);
                     // A node without a quorum could not count a failure, so it gives no verdict.
-                    case Login.Counted _ -> engine.getLocalCatalog().refresh(client.getEventLoop()).thenCompose(_ -> {
-                        setUnconfirmedLogin(null);
-                        return verifyLocally(login, true);
-                    });
+                    case Login.Counted _ ->
+                        engine.getLocalCatalog().refresh(client.getEventLoop()).thenCompose(_ -> {
+                            setUnconfirmedLogin(null);
+                            return verifyLocally(login, true);
+                        });
                     case Login.Accepted _, Login.Step _ -> CompletableFuture.completedFuture(result);
                 });
     }
@@ -143,7 +146,9 @@ final class LoginVerifier {
                 .addLogin(counted.account(), counted.verdict(), address)
                 .thenApply(_ -> counted.continuation().get())
                 .thenCompose(result -> result instanceof Login.Pending pending
-                        ? engine.getDigests().startTask(pending.task(), address).thenCompose(_ -> verifyLocally(login, true))
+                        ? engine.getDigests()
+                                .startTask(pending.task(), address)
+                                .thenCompose(_ -> verifyLocally(login, true))
                         : CompletableFuture.completedFuture(result));
     }
 }

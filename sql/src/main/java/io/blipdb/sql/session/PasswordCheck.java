@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  *     because the client could disconnect at that point, before its failure counts.
  */
 record PasswordCheck(
-        String user, InetAddress address, PasswordProof proof, DigestCache digests, CredentialVault vault, boolean isCounted) {
+        String user,
+        InetAddress address,
+        PasswordProof proof,
+        DigestCache digests,
+        CredentialVault vault,
+        boolean isCounted) {
     private static final Login.Step NATIVE_PLUGIN_SWITCH =
             new Login.PluginMismatch(AuthenticationPlugin.MYSQL_NATIVE_PASSWORD.getPluginName());
 

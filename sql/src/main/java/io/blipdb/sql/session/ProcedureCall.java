@@ -309,6 +309,7 @@ final class ProcedureCall extends ForwardingClient {
     private void finishCall(@Nullable SqlException error, UpdateResult updateResult) {
         session.getState().getTransaction().setAutocommitForced(false);
         session.setCall(null);
+        session.getAudit().recordResult(request, error, updateResult.affectedRowCount());
         if (error != null) {
             getDelegate().finishWithError(error);
         } else {

@@ -70,6 +70,7 @@ public final class Session implements AutoCloseable {
     private final PrivilegeLease privilegeLease;
     private final TransactionRecorder recorder = new TransactionRecorder(this);
     private final SessionMigration migration;
+    private final SessionAudit audit;
 
     private volatile SessionState state;
 
@@ -117,13 +118,20 @@ public final class Session implements AutoCloseable {
         delayedRequestGuard = new DelayedRequestGuard(engine.getTransactionManager(), client);
         privilegeLease = new PrivilegeLease(this, engine.getTransactionManager());
         migration = new SessionMigration(this);
+        audit = new SessionAudit(this, client, engine.findAuditLog());
         state = createState();
     }
 
     /** Verifies {@code login}. If it is accepted, the session starts afresh as that user. */
     public void logIn(Login login, Consumer<Login.Result> resultHandler, Consumer<SqlException> errorHandler) {
         deliverOutcome(
-                logins.verifyLogin(login).thenApplyAsync(result -> admitLogin(login, result), client::runOnEventLoop),
+                logins.verifyLogin(login)
+                        .thenApplyAsync(result -> admitLogin(login, result), client::runOnEventLoop)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                audit.recordFailedLogin(login, failure);
+                            }
+                        }),
                 result -> runAfterLockRelease(resetLockRelease, () -> resultHandler.accept(result)),
                 error -> {
                     engine.getCounter(StatusCounter.ABORTED_CONNECTS).increment();
@@ -192,6 +200,7 @@ public final class Session implements AutoCloseable {
         if (isExecuting()) {
             interruptExecution(execution);
         } else {
+            audit.recordUnknownResults();
             releaseResources();
             userLocks.abandonLocks();
             engine.getSessions().unregister(this);
@@ -326,6 +335,10 @@ public final class Session implements AutoCloseable {
 
     SessionLocks getUserLocks() {
         return userLocks;
+    }
+
+    SessionAudit getAudit() {
+        return audit;
     }
 
     LoginVerifier getLogins() {
@@ -695,6 +708,7 @@ public final class Session implements AutoCloseable {
     private Login.Result admitLogin(Login login, Login.Result result) {
         if (result instanceof Login.Accepted accepted && !isClosed) {
             acceptLogin(login, accepted);
+            audit.recordLogin(login);
             if (!logins.isConfirmed()) {
                 logins.refreshCatalog();
             }
@@ -706,6 +720,7 @@ public final class Session implements AutoCloseable {
     void setAccountIdentity(AccountIdentity identity, int maxConnectionCount) {
         engine.getSessions().countConnection(this, identity, maxConnectionCount);
         accountIdentity = identity;
+        audit.onAccountChanged();
     }
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
@@ -764,6 +779,7 @@ public final class Session implements AutoCloseable {
                                 migration.getKillHistory(),
                                 recorder,
                                 logins,
+                                audit,
                                 delayedRequestGuard,
                                 privilegeLease),
                         state.listFrequentObjects())

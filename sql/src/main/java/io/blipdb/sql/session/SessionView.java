@@ -1,12 +1,12 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.PasswordHashes;
-import io.blipdb.sql.account.Credential;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.PasswordHashes;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;

@@ -7,6 +7,8 @@ import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.DigestCache;
+import io.blipdb.sql.audit.AuditCategory;
+import io.blipdb.sql.audit.AuditLog;
 import io.blipdb.sql.binlog.ApplierSession;
 import io.blipdb.sql.binlog.BinaryLog;
 import io.blipdb.sql.binlog.BinaryLogProvider;
@@ -68,6 +70,7 @@ public final class SqlEngine implements AutoCloseable {
     private final ClusterActivity activity;
     private final String nodeName;
     private final @Nullable ConnectionIdFile connectionIdFile;
+    private final @Nullable AuditLog auditLog;
     private final CatalogTransactions catalogTransactions;
     private final BinaryLog binaryLog;
     private final BinaryLogProvider binaryLogProvider;
@@ -104,6 +107,7 @@ public final class SqlEngine implements AutoCloseable {
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger(), transactionManager::isPrimary);
         activity = new ClusterActivity(sessions, statementDigests, transactionManager.getActivityMessenger());
         nodeName = options.nodeName();
+        auditLog = options.audit() == null ? null : new AuditLog(options.audit(), nodeName);
         Path idPath = options.connectionIdFile();
         connectionIdFile =
                 idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
@@ -180,6 +184,9 @@ public final class SqlEngine implements AutoCloseable {
     public Map<String, String> getStatusVariables() {
         Map<String, String> status = new TreeMap<>(nodeStatus.get());
         status.putAll(binaryLog.listStatusVariables());
+        if (auditLog != null) {
+            status.putAll(auditLog.listStatusVariables());
+        }
         for (StatusCounter counter : StatusCounter.values()) {
             status.put(counter.getVariableName(), getCounter(counter).toString());
         }
@@ -229,6 +236,14 @@ public final class SqlEngine implements AutoCloseable {
         return workers.hasRunningTask();
     }
 
+    /** Executes {@link CatalogService#resetRootAccount}. An operator may need it to repair the audit log, so it does not wait for that. */
+    public void resetRootAccount(String password) {
+        if (auditLog != null) {
+            auditLog.appendRecord(AuditCategory.CHANGES, auditLog.createRecord("reset_root_password"));
+        }
+        catalogService.resetRootAccount(password);
+    }
+
     public CatalogService getCatalogService() {
         return catalogService;
     }
@@ -247,6 +262,9 @@ public final class SqlEngine implements AutoCloseable {
         tableLocks.close();
         digests.close();
         workers.close();
+        if (auditLog != null) {
+            auditLog.close();
+        }
     }
 
     /** Makes long statements leave enough cores to the calling thread, which serves connections. */
@@ -288,6 +306,11 @@ public final class SqlEngine implements AutoCloseable {
 
     CredentialVault getCredentialVault() {
         return credentialVault;
+    }
+
+    @Nullable
+    AuditLog findAuditLog() {
+        return auditLog;
     }
 
     LoginFailureCounter getLoginFailures() {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.account.SecretCipher;
+import io.blipdb.sql.audit.AuditSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
  * @param credentialCipher seals the credentials of accounts
  * @param connectionIdFile keeps the connection ids of moved sessions from being allocated after a restart
+ * @param audit null for no audit log
  */
 public record SqlEngineOptions(
         String nodeName,
@@ -23,7 +25,8 @@ public record SqlEngineOptions(
         Duration slowQueryThreshold,
         Path spillDirectory,
         SecretCipher credentialCipher,
-        @Nullable Path connectionIdFile) {
+        @Nullable Path connectionIdFile,
+        @Nullable AuditSettings audit) {
     private static final String PROCESS_KEY = UUID.randomUUID().toString();
 
     /** For an engine whose cluster and data do not outlast this process. */
@@ -40,6 +43,7 @@ public record SqlEngineOptions(
                 slowQueryThreshold,
                 spillDirectory,
                 new SecretCipher(PROCESS_KEY),
+                null,
                 null);
     }
 

@@ -246,6 +246,14 @@ final class StatementAttempt implements ResultSink {
         return recorder.findRecord() == null ? null : trace;
     }
 
+    /** Follows a successful execution, even if the client has gone. A CALL that continues has no outcome yet. */
+    void auditSuccess() {
+        CallResult call = context.findCallResult();
+        if (!request.isReplay() && (call == null || call.suspension() == null)) {
+            session.getAudit().recordResult(request, findCallError(), sentRowCount + updateResult.affectedRowCount());
+        }
+    }
+
     /** Ends a statement that has succeeded. A replay compares the response instead of sending it. */
     void sendResult() {
         StatementTrace trace = recordOutcome(null);
@@ -303,6 +311,7 @@ final class StatementAttempt implements ResultSink {
         ProgramRunner programs = context.findPrograms();
         CallSegment segment = programs != null ? programs.findSegment() : null;
         if (segment == null || !new CallReply(session, request, control).tryPassToHandlers(error, segment)) {
+            session.getAudit().recordResult(request, error, 0);
             client.finishWithError(error);
         }
     }

@@ -44,7 +44,10 @@ final class StatementExecution {
     }
 
     String describeState() {
-        return awaitedFuture == null ? "executing" : step.getWaitDescription();
+        if (awaitedFuture == null) {
+            return "executing";
+        }
+        return session.getAudit().isAwaitingDisk() ? "waiting for audit log" : step.getWaitDescription();
     }
 
     void start() {
@@ -88,7 +91,10 @@ final class StatementExecution {
             awaitedFuture = pipeline.runStep(step);
             if (step == StatementStep.PLAN) {
                 limiter = limiter == null ? StatementLimiter.create(session, request, control.canBlock()) : limiter;
-                awaitedFuture = limiter == null ? null : limiter.awaitSlot();
+                CompletableFuture<?> slot = limiter == null ? null : limiter.awaitSlot();
+                if (slot != null) {
+                    awaitedFuture = awaitedFuture == null ? slot : CompletableFuture.allOf(awaitedFuture, slot);
+                }
             } else if (step == StatementStep.EXECUTE) {
                 step = step.getNext();
                 awaitedFuture = pipeline.runStep(step);

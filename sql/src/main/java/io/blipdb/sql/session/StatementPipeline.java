@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -10,6 +9,7 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.session.RestartPolicy.Recovery;
 import io.blipdb.sql.session.digest.ConflictHistory;
@@ -140,6 +140,9 @@ final class StatementPipeline {
             session.setBatch(null);
         }
         transaction.finishStatement();
+        if (cause == null) {
+            attempt.auditSuccess();
+        }
         if (!session.endStatement(request, !replaysTransaction)) {
             return null;
         }
@@ -162,23 +165,22 @@ final class StatementPipeline {
             control.requireWorkerThread();
         }
         control.admitPlanning(request.getEndOffset() - request.getOffset());
-        Plan plan = resolvePermittedPlan();
+        Plan plan = resolvePlan();
+        CompletableFuture<?> auditRecord = session.getAudit().recordStatement(request);
+        PasswordSandbox.checkPlan(session, plan);
         needsWorker = false;
         if (transaction.isAborted() && plan.canFailTransaction(request.getParameters())) {
             transaction.checkNotAborted();
         }
-        return null;
+        return auditRecord;
     }
 
-    private Plan resolvePermittedPlan() {
-        Plan plan;
+    private Plan resolvePlan() {
         try {
-            plan = attempt.resolveInitialPlan();
+            return attempt.resolveInitialPlan();
         } catch (SqlException error) {
             throw PasswordSandbox.hidePlanningError(session, error);
         }
-        PasswordSandbox.checkPlan(session, plan);
-        return plan;
     }
 
     /** A new snapshot proves the local accounts current. A replay has a barrier at its start. */

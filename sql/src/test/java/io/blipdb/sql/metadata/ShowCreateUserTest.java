@@ -1,26 +1,18 @@
 package io.blipdb.sql.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.blipdb.sql.account.AuthenticationPlugin;
-import io.blipdb.sql.account.LoginFailures;
-import io.blipdb.sql.account.PasswordPolicy;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected texts are those of MySQL 8.4, which lacks only MAX_STATEMENT_TIME and MAX_CONCURRENT_STATEMENTS. */
 class ShowCreateUserTest {
-    private static final String REUSE_CLAUSES = "PASSWORD HISTORY DEFAULT PASSWORD REUSE INTERVAL DEFAULT PASSWORD REQUIRE CURRENT DEFAULT";
+    private static final String REUSE_CLAUSES =
+            "PASSWORD HISTORY DEFAULT PASSWORD REUSE INTERVAL DEFAULT PASSWORD REQUIRE CURRENT DEFAULT";
 
     @AutoClose
     private final TestDatabase database = new TestDatabase();
@@ -38,8 +30,9 @@ class ShowCreateUserTest {
             """)
     void textRecreatesTheAccount(String options, String expectedOptions) {
         root.execute("CREATE ROLE sales; CREATE USER app IDENTIFIED WITH mysql_native_password BY 'p' " + options);
-        String expected = "CREATE USER `app`@`%` IDENTIFIED WITH 'mysql_native_password' AS '*7B9EBEED26AA52ED10C0F549FA863F13C39E0209' "
-                + expectedOptions.formatted(REUSE_CLAUSES);
+        String expected =
+                "CREATE USER `app`@`%` IDENTIFIED WITH 'mysql_native_password' AS '*7B9EBEED26AA52ED10C0F549FA863F13C39E0209' "
+                        + expectedOptions.formatted(REUSE_CLAUSES);
 
         assertThat(root.queryRow("SHOW CREATE USER app")).isEqualTo(expected);
         root.execute("DROP USER app; " + expected);
@@ -51,7 +44,9 @@ class ShowCreateUserTest {
         root.execute("CREATE ROLE sales");
 
         assertThat(root.queryRow("SHOW CREATE USER sales"))
-                .isEqualTo("CREATE USER `sales`@`%` IDENTIFIED WITH 'caching_sha2_password' REQUIRE NONE PASSWORD EXPIRE ACCOUNT LOCK " + REUSE_CLAUSES);
+                .isEqualTo(
+                        "CREATE USER `sales`@`%` IDENTIFIED WITH 'caching_sha2_password' REQUIRE NONE PASSWORD EXPIRE ACCOUNT LOCK "
+                                + REUSE_CLAUSES);
         assertThat(root.getErrorNumber("SHOW CREATE USER missing")).isEqualTo(1396);
     }
 
@@ -66,6 +61,7 @@ class ShowCreateUserTest {
         TestConnection copy = database.connect("copy", "secret", null);
         assertThat(copy.queryRow("SHOW CREATE USER CURRENT_USER()")).contains(" AS <secret> REQUIRE");
         assertThat(copy.getErrorNumber("SHOW CREATE USER app")).isEqualTo(1044);
-        assertThat(root.getErrorNumber(text.replace("`app`", "`slow`").replace("$100000$", "$2000000000$"))).isEqualTo(1827);
+        assertThat(root.getErrorNumber(text.replace("`app`", "`slow`").replace("$100000$", "$2000000000$")))
+                .isEqualTo(1827);
     }
 }

@@ -1,9 +1,9 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.replication.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.LoginFailures;
 import io.blipdb.sql.account.PasswordPolicy;
@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoginFailureTest {
-    private static final String CREATE_USER = "CREATE USER app IDENTIFIED BY 'right' FAILED_LOGIN_ATTEMPTS 2 PASSWORD_LOCK_TIME 3";
+    private static final String CREATE_USER =
+            "CREATE USER app IDENTIFIED BY 'right' FAILED_LOGIN_ATTEMPTS 2 PASSWORD_LOCK_TIME 3";
 
     @AutoClose
     private final TestDatabase database = new TestDatabase();
@@ -34,7 +35,8 @@ class LoginFailureTest {
 
         assertThat(tryPasswords("wrong", "right", "", "wrong", "right")).containsExactly(1045, 0, 1045, 3955, 3955);
         assertThatThrownBy(() -> database.connect("app", "right", null))
-                .hasMessage("Access denied for user 'app'@'127.0.0.1'. Account is blocked for 3 day(s) (3 day(s) remaining) due to 2 consecutive failed logins.");
+                .hasMessage(
+                        "Access denied for user 'app'@'127.0.0.1'. Account is blocked for 3 day(s) (3 day(s) remaining) due to 2 consecutive failed logins.");
     }
 
     @ParameterizedTest
@@ -60,7 +62,8 @@ class LoginFailureTest {
     void bothPasswordsOfARotationWork() {
         root.execute(CREATE_USER + "; ALTER USER app IDENTIFIED BY 'next' RETAIN CURRENT PASSWORD");
 
-        assertThat(tryPasswords("next", "next", "wrong", "right", "wrong", "wrong")).containsExactly(0, 0, 1045, 0, 1045, 3955);
+        assertThat(tryPasswords("next", "next", "wrong", "right", "wrong", "wrong"))
+                .containsExactly(0, 0, 1045, 0, 1045, 3955);
     }
 
     @Test
@@ -74,7 +77,8 @@ class LoginFailureTest {
         seqno = getSeqno();
 
         assertThat(tryPasswords("wrong", "right", "wrong")).containsOnly(3955);
-        assertThat(Stream.of("other", "other", "unknown").map(user -> database.getLoginErrorNumber(user, "wrong"))).containsOnly(1045);
+        assertThat(Stream.of("other", "other", "unknown").map(user -> database.getLoginErrorNumber(user, "wrong")))
+                .containsOnly(1045);
 
         assertThat(getSeqno()).isEqualTo(seqno);
         assertThat(database.getTransactionManager().getLocalCatalogVersion()).isEqualTo(catalogVersion);
@@ -99,15 +103,19 @@ class LoginFailureTest {
         Instant end = Instant.EPOCH.plus(Duration.ofDays(3));
         LoginFailures blocked = new LoginFailures(2, 0).addLogin(false, policy, end.minusSeconds(1));
 
-        assertThat(blocked.findBlockError(policy, end.minusSeconds(1), "app", "host")).hasMessageContaining("(1 day(s) remaining)");
+        assertThat(blocked.findBlockError(policy, end.minusSeconds(1), "app", "host"))
+                .hasMessageContaining("(1 day(s) remaining)");
         assertThat(blocked.findBlockError(policy, end, "app", "host")).isNull();
         assertThat(blocked.addLogin(false, policy, end).count()).isOne();
-        assertThat(blocked.findBlockError(new PasswordPolicy(false, null, null, 2, PasswordPolicy.UNBOUNDED), end, "app", "host"))
+        assertThat(blocked.findBlockError(
+                        new PasswordPolicy(false, null, null, 2, PasswordPolicy.UNBOUNDED), end, "app", "host"))
                 .hasMessageContaining("unlimited day(s) remaining");
     }
 
     private List<Integer> tryPasswords(String... passwords) {
-        return Stream.of(passwords).map(password -> database.getLoginErrorNumber("app", password)).toList();
+        return Stream.of(passwords)
+                .map(password -> database.getLoginErrorNumber("app", password))
+                .toList();
     }
 
     private long getSeqno() {

@@ -42,11 +42,12 @@ public final class TestConnection implements AutoCloseable {
         logIn(user, password, null, false, true);
     }
 
-    private void logIn(String user, String password, @Nullable String database, boolean listsSequences, boolean handlesExpiry) {
+    private void logIn(
+            String user, String password, @Nullable String database, boolean listsSequences, boolean handlesExpiry) {
         PasswordProof proof = new PasswordProof("", NONCE, new byte[0], null);
         while (true) {
-            Login.Result result = awaitResult(
-                    client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false, listsSequences, handlesExpiry)));
+            Login.Result result = awaitResult(client.logIn(
+                    new Login(user, proof, database, Collation.DEFAULT, false, false, listsSequences, handlesExpiry)));
             if (result instanceof Login.PluginMismatch(String pluginName)) {
                 proof = proof.withResponse(pluginName, computeResponse(pluginName, password, NONCE));
             } else if (result instanceof Login.KeyRequest(byte[] nonce)) {

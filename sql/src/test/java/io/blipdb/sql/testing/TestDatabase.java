@@ -1,11 +1,13 @@
 package io.blipdb.sql.testing;
 
-import io.blipdb.sql.error.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.reflect.Reflection;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
+import io.blipdb.sql.account.SecretCipher;
+import io.blipdb.sql.audit.AuditSettings;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
@@ -23,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** A single in-memory node with an empty database called {@code test}, for tests that run SQL text. */
 public final class TestDatabase implements AutoCloseable {
     public static final int WORKER_THREAD_COUNT = 2;
+    private final SecretCipher cipher = new SecretCipher("test key");
     private final StandaloneReplica replica;
+    private final @Nullable AuditSettings audit;
     private final SqlEngine engine;
     private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
 
@@ -33,6 +37,11 @@ public final class TestDatabase implements AutoCloseable {
 
     /** Takes ownership of {@code store}. */
     public TestDatabase(Store store) {
+        this(store, null);
+    }
+
+    public TestDatabase(Store store, @Nullable AuditSettings audit) {
+        this.audit = audit;
         replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         engine = createEngine();
         try (TestConnection connection = connect("root", "", null)) {
@@ -49,7 +58,10 @@ public final class TestDatabase implements AutoCloseable {
                         "",
                         WORKER_THREAD_COUNT,
                         Duration.ofMinutes(1),
-                        Path.of(System.getProperty("java.io.tmpdir"))),
+                        Path.of(System.getProperty("java.io.tmpdir")),
+                        cipher,
+                        null,
+                        audit),
                 Map::of);
     }
 

@@ -14,7 +14,6 @@ import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
-import io.blipdb.sql.type.Collation;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

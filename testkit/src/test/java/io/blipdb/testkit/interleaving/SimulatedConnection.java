@@ -8,7 +8,6 @@ import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.ResultDescription;
-import io.blipdb.sql.type.Collation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -58,10 +57,7 @@ final class SimulatedConnection implements Client {
         var proof = new PasswordProof(
                 "caching_sha2_password", new byte[AuthenticationPlugin.NONCE_BYTES], new byte[0], null);
         var result = new CompletableFuture<Login.Result>();
-        session.logIn(
-                new Login(user, proof, null),
-                result::complete,
-                result::completeExceptionally);
+        session.logIn(new Login(user, proof, null), result::complete, result::completeExceptionally);
         return result;
     }
 

@@ -779,9 +779,12 @@ class MariaDbFollowerTest {
     @ParameterizedTest
     @CsvSource({"PASSWORD EXPIRE, Y, 1", "PASSWORD EXPIRE INTERVAL 5 DAY, N, 5", "PASSWORD EXPIRE NEVER, N, 0"})
     void passwordExpiryIsFollowed(String option, String expectedFlag, String expectedLifetime) throws Exception {
-        followScript("ALTER USER seller@localhost PASSWORD EXPIRE INTERVAL 1 DAY; ALTER USER seller@localhost " + option);
+        followScript(
+                "ALTER USER seller@localhost PASSWORD EXPIRE INTERVAL 1 DAY; ALTER USER seller@localhost " + option);
 
-        assertThat(executeSql(followed.getNode(), "SELECT password_expired, password_lifetime FROM mysql.user WHERE user = 'seller'"))
+        assertThat(executeSql(
+                        followed.getNode(),
+                        "SELECT password_expired, password_lifetime FROM mysql.user WHERE user = 'seller'"))
                 .containsExactly(expectedFlag, expectedLifetime);
     }
 

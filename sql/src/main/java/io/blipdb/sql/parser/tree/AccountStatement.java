@@ -34,11 +34,15 @@ public sealed interface AccountStatement extends Statement {
             ResourceLimits limits,
             PasswordOptions password,
             @Nullable Boolean locked) {
-        public static final AccountOptions NONE = new AccountOptions(null, ResourceLimits.NONE, PasswordOptions.NONE, null);
+        public static final AccountOptions NONE =
+                new AccountOptions(null, ResourceLimits.NONE, PasswordOptions.NONE, null);
     }
 
     /** PASSWORD EXPIRE, FAILED_LOGIN_ATTEMPTS and PASSWORD_LOCK_TIME, with -1 for UNBOUNDED; null means not written. */
-    record PasswordOptions(@Nullable Expiry expiry, @Nullable Integer maxFailureCount, @Nullable Integer lockDays) {
+    record PasswordOptions(
+            @Nullable Expiry expiry,
+            @Nullable Integer maxFailureCount,
+            @Nullable Integer lockDays) {
         public static final PasswordOptions NONE = new PasswordOptions(null, null, null);
     }
 
@@ -65,7 +69,8 @@ public sealed interface AccountStatement extends Statement {
             implements AccountStatement {}
 
     /** ALTER USER or SET PASSWORD. It grants {@code defaultRoles} like CREATE USER, from which pt-show-grants derives it. */
-    record AlterUser(List<UserSpecification> users, List<UserName> defaultRoles, boolean ifExists, AccountOptions options)
+    record AlterUser(
+            List<UserSpecification> users, List<UserName> defaultRoles, boolean ifExists, AccountOptions options)
             implements AccountStatement {}
 
     record DropUser(List<UserName> users, boolean ifExists, boolean isRole) implements AccountStatement {}

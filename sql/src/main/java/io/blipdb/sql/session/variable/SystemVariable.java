@@ -16,6 +16,7 @@ import static io.blipdb.sql.session.variable.VariableType.ofTimeoutSeconds;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.blipdb.sql.audit.AuditedUsers;
 import io.blipdb.sql.binlog.BinaryLog;
 import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.error.ErrorCode;
@@ -37,6 +38,7 @@ public enum SystemVariable {
     BINLOG_EXPIRE_LOGS_SECONDS(GLOBAL, ofInteger(BinaryLog.DEFAULT_EXPIRY_SECONDS, 0, 0xFFFF_FFFFL)),
     BINLOG_SPACE_LIMIT(GLOBAL, ofInteger(0)),
     BLOCK_ENCRYPTION_MODE(BOTH, ofText(EncryptionMode.DEFAULT_NAME, EncryptionMode::parse)),
+    BLIPDB_AUDIT_USERS(GLOBAL, ofText("", AuditedUsers::parse)),
     CHARACTER_SET_CLIENT(BOTH, ofCharacterSet()),
     CHARACTER_SET_CONNECTION(BOTH, ofCharacterSet()),
     CHARACTER_SET_DATABASE(BOTH, ofCharacterSet()),

@@ -1,0 +1,2 @@
+/** The files of the audit log. Sessions decide what to record. */
+package io.blipdb.sql.audit;

@@ -1,0 +1,202 @@
+package io.blipdb.sql.session;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.MoreCollectors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.sql.audit.AuditSettings;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.storage.Directories;
+import io.blipdb.storage.memory.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(120)
+class SessionAuditTest {
+    private final Path directory;
+
+    @AutoClose
+    private final TestDatabase database;
+
+    private final TestConnection root;
+    private final TestConnection clerk;
+
+    SessionAuditTest(@TempDir Path parent) {
+        directory = parent.resolve("audit");
+        database = new TestDatabase(new MemoryStore(), new AuditSettings(directory, 4 << 20));
+        root = database.connect();
+        root.execute("""
+                CREATE TABLE seat (id INT PRIMARY KEY, sold INT); INSERT INTO seat VALUES (1, 0), (2, 0);
+                CREATE USER clerk; GRANT ALL ON test.* TO clerk; SET GLOBAL blipdb_audit_users = 'other, clerk'""");
+        clerk = database.connect("clerk", "", "test");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            CREATE USER 'a'@'%' IDENTIFIED BY 'hidden', 'b'@'10.%' IDENTIFIED BY "hidden" PASSWORD EXPIRE INTERVAL 5 DAY | CREATE USER 'a'@'%' IDENTIFIED BY ?, 'b'@'10.%' IDENTIFIED BY ? PASSWORD EXPIRE INTERVAL 5 DAY
+            SET PASSWORD FOR 'clerk' = 'hidden' /* hidden */ | SET PASSWORD FOR 'clerk' = ?
+            ALTER USER clerk /*!80000 IDENTIFIED BY 'hidden' */ | ALTER USER clerk IDENTIFIED BY ?
+            ALTER USER clerk IDENTIFIED WITH mysql_native_password AS '*7B9EBEED26AA52ED10C0F549FA863F13C39E0209' | ALTER USER clerk IDENTIFIED WITH mysql_native_password AS ?
+            PREPARE later FROM 'ALTER USER clerk IDENTIFIED BY ''hidden'''; EXECUTE later | ALTER USER clerk IDENTIFIED BY ?
+            CREATE PROCEDURE rotate() SET @text = CONCAT('SET PASSWORD = ', 'hidden') | CREATE PROCEDURE rotate() SET @text = CONCAT(?, ?)
+            ALTER TABLE seat ADD note CHAR(5) DEFAULT 'shown' | ALTER TABLE seat ADD note CHAR(5) DEFAULT 'shown'
+            SET GLOBAL blipdb_audit_users = '' | SET GLOBAL blipdb_audit_users = ''
+            """)
+    void changeIsRecordedWithoutItsSecrets(String sql, String expectedText) throws IOException {
+        root.execute(sql + "; CREATE TEMPORARY TABLE draft (id INT); SET @a = 1; UPDATE seat SET sold = 1");
+
+        assertThat(readStatements("changes")).endsWith(expectedText + " -> ok 0");
+        assertThat(readStatements("statements")).isEmpty();
+    }
+
+    @Test
+    void auditedUserHasEveryStatementWithItsOutcome() throws IOException {
+        clerk.execute("SELECT * FROM seat; UPDATE seat SET sold = 1 WHERE id = 1");
+        clerk.executePrepared("DELETE FROM seat WHERE id = ?", 2L);
+        for (String sql : List.of(
+                "INSERT INTO seat VALUES (1, 0)",
+                "SELECT * FROM other.secret",
+                "CREATE USER a IDENTIFIED BY hidden",
+                "DROP USER root")) {
+            assertThat(clerk.getErrorNumber(sql)).isPositive();
+        }
+        root.execute("SET GLOBAL blipdb_audit_users = DEFAULT");
+        clerk.execute("SELECT 1");
+
+        assertThat(readStatements("statements"))
+                .containsExactly(
+                        "SELECT * FROM seat -> ok 2",
+                        "UPDATE seat SET sold = 1 WHERE id = 1 -> ok 1",
+                        "DELETE FROM seat WHERE id = ? -> ok 1",
+                        "INSERT INTO seat VALUES (1, 0) -> error 1062",
+                        "SELECT * FROM other.secret -> error 1142",
+                        "null -> error 1064");
+        assertThat(readStatements("changes")).contains("DROP USER root -> error 1227");
+    }
+
+    @Test
+    void replayAddsNoRecord() throws IOException {
+        clerk.execute("BEGIN; SELECT id FROM seat WHERE id = 1 AND sold < 5");
+        root.execute("UPDATE seat SET sold = 1 WHERE id = 1");
+        clerk.execute("UPDATE seat SET sold = 2 WHERE id = 2; COMMIT");
+
+        assertThat(root.queryRow("SHOW GLOBAL STATUS LIKE 'blipdb_transaction_replays'"))
+                .endsWith("|1");
+        assertThat(readStatements("statements"))
+                .containsExactly(
+                        "BEGIN -> ok 0",
+                        "SELECT id FROM seat WHERE id = 1 AND sold < 5 -> ok 1",
+                        "UPDATE seat SET sold = 2 WHERE id = 2 -> ok 1",
+                        "COMMIT -> ok 0");
+    }
+
+    @Test
+    void callHasOneResultAndItsDefinitionsTheirOwn() throws IOException {
+        root.execute("CREATE PROCEDURE build() BEGIN DELETE FROM seat; CREATE TABLE sale (id INT); DO 1; END");
+
+        assertThat(clerk.getErrorNumber("CALL build()")).isZero();
+        assertThat(clerk.getErrorNumber("CALL build()")).isEqualTo(1050);
+
+        assertThat(readStatements("statements")).containsExactly("CALL build() -> ok 0", "CALL build() -> error 1050");
+        assertThat(readStatements("changes"))
+                .endsWith("CREATE TABLE sale (id INT) -> ok 0", "CREATE TABLE sale (id INT) -> error 1050");
+    }
+
+    @Test
+    void statementOfAClosedSessionHasAnUnknownOutcome() throws IOException {
+        root.execute("BEGIN; SELECT * FROM seat FOR UPDATE");
+        var _ = clerk.submit("DELETE FROM seat");
+        database.awaitSessionState("waiting for row lock");
+        clerk.close();
+
+        assertThat(readStatements("statements")).containsExactly("DELETE FROM seat -> unknown");
+    }
+
+    @Test
+    void textOfUsersStaysWithinItsField() throws IOException {
+        String text = "\"}\n{\"event\":\"login\u2028\u001b";
+        assertThat(database.getLoginErrorNumber(text, "hidden")).isEqualTo(1045);
+        clerk.execute("DO '" + text + "'; DO '" + "x".repeat(100_000) + "'");
+
+        assertThat(readRecords("failed-logins")).singleElement().satisfies(record -> {
+            assertThat(record.get("user").asString()).isEqualTo(text);
+            assertThat(record.get("error").asInt()).isEqualTo(1045);
+        });
+        assertThat(readStatements("statements").getFirst()).isEqualTo("DO '" + text + "' -> ok 0");
+        assertThat(readRecords("statements").get(2).get("truncated").asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    void unwritableLogRefusesOnlyAuditedStatementsAndLosesNoRecord() throws IOException {
+        clerk.execute("BEGIN; DELETE FROM seat WHERE id = 2");
+        Files.move(directory, directory.resolveSibling("saved"));
+        Files.createFile(directory);
+
+        assertThat(clerk.getErrorNumber("DELETE FROM seat")).isEqualTo(1026);
+        assertThat(clerk.getErrorNumber("COMMIT")).isZero();
+        assertThat(root.getErrorNumber("DROP TABLE seat")).isEqualTo(1026);
+        assertThat(database.connect().query("SELECT id FROM seat")).containsExactly("1");
+
+        Files.delete(directory);
+        while (clerk.getErrorNumber("DO 1") != 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+        assertThat(readStatements("statements")).contains("DELETE FROM seat -> error 1026", "COMMIT -> ok 0");
+    }
+
+    /** Returns each statement's text and outcome. */
+    private List<String> readStatements(String prefix) throws IOException {
+        List<JsonNode> records = readRecords(prefix);
+        List<String> statements = new ArrayList<>();
+        for (JsonNode statement : records) {
+            if (statement.has("sql")) {
+                JsonNode result = records.stream()
+                        .filter(record -> record.has("outcome")
+                                && record.get("connection").equals(statement.get("connection"))
+                                && record.get("statement").equals(statement.get("statement")))
+                        .collect(MoreCollectors.onlyElement());
+                String detail =
+                        result.path(result.has("rows") ? "rows" : "error").asString("");
+                statements.add("%s -> %s %s"
+                        .formatted(
+                                statement.get("sql").stringValue(),
+                                result.get("outcome").asString(),
+                                detail)
+                        .strip());
+            }
+        }
+        return statements;
+    }
+
+    /** Writes the queued records, after which the log takes no more. */
+    private List<JsonNode> readRecords(String prefix) throws IOException {
+        while (database.getEngine().getSessions().getAll().stream().anyMatch(Session::isExecuting)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+        List.of(root, clerk).forEach(connection -> connection.runSession(_ -> {}));
+        database.getEngine().findAuditLog().close();
+        List<JsonNode> records = new ArrayList<>();
+        for (Path file : Directories.listEntries(directory).stream().sorted().toList()) {
+            if (file.getFileName().toString().startsWith(prefix)) {
+                Files.readAllLines(file, US_ASCII)
+                        .forEach(line -> records.add(JsonMapper.shared().readTree(line)));
+            }
+        }
+        return records;
+    }
+}
