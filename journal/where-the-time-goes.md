@@ -4,3 +4,87 @@
 
 One 32-core machine gives each node two cores, no delay and one disk. It cannot show whether five 8-core machines hold 30,000 write transactions and 200,000 reads a second,
 on 20 GB, with a zone down and through blips, or what they wait for if they do not. That takes five machines for the nodes, and six for 15,000 connections and their routers.
+
+## Method
+
+Eleven 8-vCPU AMD EPYC VMs on shared hosts, taken as they came, at least 2 ms apart over a user-space tunnel. Each node was held to 8 GiB with its page cache. `scripts/multi-host` ran the on-sale through routers, with default
+safety settings and every answer checked, and `scripts/measure-machine` read the kernel's counters and the [stage timers](../docs/replication.md#stage-timers). Each figure is one run.
+
+**The size is below the brief's.** The machines have 24 GB of disk, so the long run started from 10 GB of history and 22 million seats instead of 20 GB.
+
+## The limit
+
+These floors are estimates, from [the roofline](capacity-roofline.md).
+
+| Bound | Count | Limit |
+|---|---|--:|
+| CPU | Of 40 cores the hosts withheld about 6, and the tunnel and the kernel took 6. A transaction costs each of five nodes 35 µs to order, apply and store, and one of them 5 µs for each of its 13 statements: 240 µs. | 117,000/s |
+| The serial stage | 10 µs | 100,000/s |
+| A read | One round trip to the node, and one round | 4 ms |
+| A write transaction | 6.3 round trips to the node, a barrier, and 2.4 ordered entries of 3 ms | 22 ms |
+
+Ten minutes of peak load are 18 million transactions, which could thus take 180 s.
+
+## At 4b8e526b
+
+| Run | Result | Against the limit |
+|---|---|--:|
+| Closed loop on a small store, 40 s and 72 s | 24,000 and 28,600/s | 3.5 to 4.2 times the time |
+| Closed loop on the large store | 27,300/s in the first minute, and 21,000/s in minutes 3 to 6. From 390 s on, 1.6 million requests got error 1114, with 9 GB of disk reserved for compaction. | 4.8 |
+| Open loop at 18,000/s, between blips | Write p50 85 ms, read p50 19 ms | 4 to 5 |
+| Open loop at 500/s | Write p50 30 ms and p99 60; read p50 6 ms and p99 15 | 1.4 |
+
+The phases of a request in the first closed loop, in ms. With five machines, the one at 90% is the last.
+
+| Phase | Floor | Median machine's mean | Fourth | Last |
+|---|--:|--:|--:|--:|
+| Barrier: waiting for a round | 0 | 3.8 | 3.8 | 34 |
+| Barrier: the round | 2 | 7.1 | 7.6 | 29 |
+| Barrier: learning the commit position | 0 | 0.8 | 1.1 | 58 |
+| Barrier: apply | 0.1 | 5.4 | 5.6 | 58 |
+| Until the event loop continues | 0 | 6.4 | 6.5 | 6.9 |
+| Ordering a writeset | 3 | 13.7 | 13.8 | 43 |
+| Router, tunnel and the event loop's unread input, by difference | 2 | 28 | | |
+| A read at its client: p50; p99 | 4 | 53; 146 | | 58; 184 |
+| A write transaction at its client: p50; p99 | 22 | 219; 433 | | 247; 790 |
+
+| Cores of 8 | The four that served | The last machine | Large store, the three fastest |
+|---|--:|--:|--:|
+| Computing: event loops | 1.93 | 0.18 | 1.87 |
+| Computing: workers, for the 4% of statements that miss the caches | 0.33 | 0.02 | 0.62 |
+| Computing: apply and locks | 0.60 | 0.57 | 0.43 |
+| Computing: drain, cache and compaction | 0.59 | 0.67 | 0.62 |
+| Computing: group, log, collector and compiler | 0.58 | 0.40 | 0.49 |
+| Sending: the tunnel and interrupts, by difference | 1.2 | 0.4 | 1.5 |
+| Idle with disk I/O outstanding | 0.06 | 0.09 | 0.16 |
+| Withheld by the host | 0.5 | 4.8 | 0.3 |
+| **Idle** | **1.9** | 0.9 | **1.8** |
+| Threads that waited for a core meanwhile | 4.3 | 3.1 | 6.0 |
+
+**The machines mostly waited, for their own cores.** Two were idle while four threads were runnable: the guest kernel packs woken threads onto busy cores, so each handoff takes milliseconds. Pinning each event loop to a core, in alternating
+slices of 6 s, gave 1.19, 0.98, 1.04, 1.11, 1.18 and 1.26 times the rate. A higher priority for the group and log threads, with a lower one for drain and compaction, gave 1.11, 0.91 and 0.99.
+
+**The last machine was last because of its host.** Applying the others' writes took all that it had left, and the routers rightly gave it nothing. On the large store, compaction wrote 7 KB for each transaction instead of 3.4, three
+stores throttled their writes, and deliveries waited there for 33 to 153 ms instead of 2. The routers moved 1,000 sessions a second throughout, and a healthy node's share swung by a factor of 2.5 within a minute.
+
+| Blip of 8 s at 18,000/s | Blip p99 | First second's p99 | Slowest |
+|---|--:|--:|--:|
+| The sequencer pauses | 373 | 432 | 901 |
+| A member pauses | 197 | 189 | 424 |
+| The sequencer is isolated | 170 | 211 | 387 |
+| A member is isolated | 189 | 186 | 459 |
+| The sequencer's one-node zone is isolated | 222 | 272 | 672 |
+| A two-node zone is isolated | 3,588 | 1,016 | 4,260 |
+
+Most of a blip's p99 is the ordinary latency under load. The two-node zone had two of the three healthy hosts. The rest committed 13,000 a second, with 2.2 cores of the healthy node idle, since every round needed both starved ones.
+A returning node served again after about 2.5 s, and had its share 4 to 6 s later.
+
+## On one machine, before these runs
+
+Three alternating runs on loopback, with two cores a node. The host withheld much CPU in five of the six blip runs, so those show no gain or loss.
+
+| | 6f7dd3b3 | 4b8e526b |
+|---|--:|--:|
+| Closed loop, transactions/s | 10,894; 13,699; 15,083 | 13,420; 18,177; 16,681 |
+| Blip p99 at 8,000/s, sequencer paused for 3 s, ms | 3,158; 1,136; 609 | 3,852; 295; 238 |
+| The same with its zone isolated | 651; 389; 237 | 2,470; 379; 488 |
