@@ -23,7 +23,7 @@
 
 ## Open
 
-- `program_differs_from_mysql` now has a failing case for each of the five differing seeds, for seed 222, and for two differences that only the manual named.
+- `program_differs_from_mysql`, since [fixed](evaluation-order-of-writes.md), got a failing case for each of the five differing seeds, for seed 222, and for two differences that only the manual named.
   One case is new: `INSERT ... SELECT` reads all rows before its first insert, so a function in the query misses what the triggers write. MySQL gave 2, 3, 4, and BlipDB 2, 2, 2.
   The fix is to insert while the query runs, which needs generated ids without a known row count. They would no longer be consecutive.
   A refusal would also hit the many statements whose function reads other rows or columns than the trigger writes.

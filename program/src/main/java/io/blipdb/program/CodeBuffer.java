@@ -8,21 +8,20 @@ final class CodeBuffer<S> {
     private final List<Instruction<S>> instructions = new ArrayList<>();
     private final List<HandlerScope> handlerScopes = new ArrayList<>();
     private HandlerScope handlerScope = HandlerScope.EMPTY;
-    private int cursorCount;
+    private final List<Program.Span> cursorBlocks = new ArrayList<>();
 
     void addInstruction(Instruction<S> instruction) {
         instructions.add(instruction);
         handlerScopes.add(handlerScope);
     }
 
-    /** Adds a placeholder for an instruction that depends on later text, and returns its index. */
-    int reserveInstruction() {
-        addInstruction(new Instruction.Jump<>(new Label()));
-        return instructions.size() - 1;
+    /** Gives the instruction at {@code index} another scope than the one in which it was added. */
+    void replaceHandlerScope(int index, HandlerScope scope) {
+        handlerScopes.set(index, scope);
     }
 
-    void setInstruction(int index, Instruction<S> instruction) {
-        instructions.set(index, instruction);
+    int getLength() {
+        return instructions.size();
     }
 
     /** Makes {@code label} refer to the next instruction. */
@@ -37,8 +36,9 @@ final class CodeBuffer<S> {
         return label;
     }
 
-    int allocateCursor() {
-        return cursorCount++;
+    int allocateCursor(Program.Span block) {
+        cursorBlocks.add(block);
+        return cursorBlocks.size() - 1;
     }
 
     HandlerScope getHandlerScope() {
@@ -50,6 +50,6 @@ final class CodeBuffer<S> {
     }
 
     Program<S> buildProgram() {
-        return new Program<>(instructions, handlerScopes, cursorCount);
+        return new Program<>(instructions, handlerScopes, cursorBlocks);
     }
 }

@@ -12,8 +12,8 @@ final class DeclarationCompiler<S> {
     private final CodeBuffer<S> code;
     private final Block<S> block;
     private final ConditionCompiler<S> conditions;
-    private final Label blockStart;
-    private final Label blockEnd;
+    private final Program.Span span;
+    private final List<Integer> initializerIndexes = new ArrayList<>();
     private final List<Handler> handlers = new ArrayList<>();
     private final Set<ConditionFilter> handledFilters = new HashSet<>();
     private boolean hasCursor;
@@ -25,8 +25,7 @@ final class DeclarationCompiler<S> {
         this.code = code;
         this.block = block;
         this.conditions = new ConditionCompiler<>(tokens, grammar, code, block);
-        this.blockStart = code.createBoundLabel();
-        this.blockEnd = blockEnd;
+        this.span = new Program.Span(code.createBoundLabel(), blockEnd);
     }
 
     /** Returns the block's handlers, whose bodies {@code statementCompiler} compiles. */
@@ -40,7 +39,9 @@ final class DeclarationCompiler<S> {
             }
             tokens.expect(";");
         }
-        return List.copyOf(handlers);
+        var pendingScope = new HandlerScope(List.copyOf(handlers), false, code.getHandlerScope());
+        initializerIndexes.forEach(index -> code.replaceHandlerScope(index, pendingScope));
+        return pendingScope.handlers();
     }
 
     private void compileVariables() {
@@ -53,6 +54,7 @@ final class DeclarationCompiler<S> {
             if (!block.tryAddVariable(names.get(index), variables.get(index).slot())) {
                 throw tokens.createError(ProgramError.DUPLICATE_VARIABLE, names.get(index));
             }
+            initializerIndexes.add(code.getLength());
             code.addInstruction(new Instruction.Execute<>(variables.get(index).initializer()));
         }
         requireNoCursorOrHandler();
@@ -76,7 +78,7 @@ final class DeclarationCompiler<S> {
     private void compileCursor() {
         String name = tokens.parseIdentifier();
         tokens.expect("CURSOR", "FOR");
-        var cursor = new Block.Cursor<>(code.allocateCursor(), grammar.parseCursorQuery(block));
+        var cursor = new Block.Cursor<>(code.allocateCursor(span), grammar.parseCursorQuery(block));
         if (!block.tryAddCursor(name, cursor)) {
             throw tokens.createError(ProgramError.DUPLICATE_CURSOR, name);
         }
@@ -102,7 +104,7 @@ final class DeclarationCompiler<S> {
         } while (tokens.accept(","));
         Label afterBody = new Label();
         code.addInstruction(new Instruction.Jump<>(afterBody));
-        handlers.add(new Handler(filters, exitsBlock, code.createBoundLabel(), blockStart, blockEnd));
+        handlers.add(new Handler(filters, exitsBlock, code.createBoundLabel(), span));
         statementCompiler.run();
         code.addInstruction(new Instruction.EndHandler<>());
         code.bindLabel(afterBody);

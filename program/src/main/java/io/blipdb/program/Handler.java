@@ -6,10 +6,10 @@ import java.util.List;
  * A declared condition handler.
  *
  * @param exitsBlock false for a CONTINUE handler
- * @param blockStart the first instruction of the block that declares it
+ * @param block the one that declares it
  */
-record Handler(List<ConditionFilter> filters, boolean exitsBlock, Label body, Label blockStart, Label blockEnd) {
+record Handler(List<ConditionFilter> filters, boolean exitsBlock, Label body, Program.Span block) {
     boolean isWithinBlockOf(Handler other) {
-        return body.getIndex() >= other.blockStart.getIndex() && body.getIndex() < other.blockEnd.getIndex();
+        return other.block.containsIndex(body.getIndex());
     }
 }

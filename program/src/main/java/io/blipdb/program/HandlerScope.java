@@ -3,9 +3,17 @@ package io.blipdb.program;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The handlers of one block, and those of the blocks around it. */
-record HandlerScope(List<Handler> handlers, @Nullable HandlerScope parent) {
-    static final HandlerScope EMPTY = new HandlerScope(List.of(), null);
+/** The handlers of one block, and those of the blocks around it.
+ *
+ * @param isActive false while the block initializes its variables. As in MySQL, a condition that one of its handlers matches is then not handled at all.
+ */
+record HandlerScope(
+        List<Handler> handlers, boolean isActive, @Nullable HandlerScope parent) {
+    static final HandlerScope EMPTY = new HandlerScope(List.of(), true, null);
+
+    boolean isPending(Handler handler) {
+        return !isActive && handlers.contains(handler);
+    }
 
     /** Returns the most specific handler of the innermost block that has one for {@code condition}. */
     @Nullable

@@ -10,6 +10,9 @@ sealed interface Instruction<S> {
     /** Jumps to the target whose index {@code selector} returns. After an error, CONTINUE goes to {@code end}. */
     record Branch<S>(S selector, List<Label> targets, Label end) implements Instruction<S> {}
 
+    /** Stores the operand of a CASE. After a condition, CONTINUE goes to {@code end}. */
+    record EvaluateOperand<S>(S statement, Label end) implements Instruction<S> {}
+
     record Jump<S>(Label target) implements Instruction<S> {}
 
     record Return<S>(S statement) implements Instruction<S> {}

@@ -3,9 +3,11 @@ package io.blipdb.program;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,23 @@ public final class Interpreter<S> {
 
     /** A handler whose body is running, with the diagnostics area that GET STACKED DIAGNOSTICS reads. */
     private record ActiveHandler(
-            Handler handler, Condition condition, List<Condition> conditions, long rowCount, int resumeIndex) {}
+            Handler handler,
+            Condition condition,
+            List<Condition> conditions,
+            long rowCount,
+            int raiseIndex,
+            int resumeIndex) {}
 
     private final Program<S> program;
     private final @Nullable OpenCursor[] cursors;
     private ImmutableList<ActiveHandler> activeHandlers = ImmutableList.of();
     private ImmutableList<Optional<String>> operands = ImmutableList.of();
+    /** MySQL keeps the cursors of the inner blocks that an EXIT handler leaves, and uses them in place of those that are declared later. */
+    private ImmutableSet<Integer> abandonedCursors = ImmutableSet.of();
+
+    /** The cursors for which MySQL would use another one. */
+    private ImmutableSet<Integer> shadowedCursors = ImmutableSet.of();
+
     private List<Condition> conditions;
     private long rowCount;
     private int index;
@@ -44,6 +57,8 @@ public final class Interpreter<S> {
         System.arraycopy(cursors, 0, copy.cursors, 0, cursors.length);
         copy.activeHandlers = activeHandlers;
         copy.operands = operands;
+        copy.abandonedCursors = abandonedCursors;
+        copy.shadowedCursors = shadowedCursors;
         copy.index = index;
         copy.hasReturned = hasReturned;
         copy.error = error;
@@ -106,13 +121,14 @@ public final class Interpreter<S> {
             case Instruction.Branch<S> branch -> {
                 return new Request<>(branch.selector(), List.of());
             }
+            case Instruction.EvaluateOperand<S> operand -> {
+                return new Request<>(operand.statement(), List.of());
+            }
             case Instruction.PushOperand<S> push -> {
                 return new Request<>(push.expression(), List.of());
             }
             case Instruction.OpenCursor<S> open -> {
-                return cursors[open.cursorIndex()] == null
-                        ? new Request<>(open.query(), List.of())
-                        : raiseError(ProgramError.CURSOR_ALREADY_OPEN);
+                return requestOpening(open);
             }
             case Instruction.FetchRow<S> fetch -> {
                 return requestFetch(fetch);
@@ -125,10 +141,7 @@ public final class Interpreter<S> {
             }
             case Instruction.Jump<S>(Label target) -> index = target.getIndex();
             case Instruction.Fail<S>(ProgramError failure) -> raiseError(failure);
-            case Instruction.ResetCursor<S>(int cursorIndex) -> {
-                cursors[cursorIndex] = null;
-                index++;
-            }
+            case Instruction.ResetCursor<S>(int cursorIndex) -> declareCursor(cursorIndex);
             case Instruction.CloseCursor<S>(int cursorIndex) -> closeCursor(cursorIndex);
             case Instruction.EndHandler<S> _ -> endHandler();
             case Instruction.Signal<S> signal -> raiseSignal(signal);
@@ -152,6 +165,8 @@ public final class Interpreter<S> {
                     outcome.error(),
                     switch (instruction) {
                         case Instruction.Branch<S> branch -> branch.end().getIndex();
+                        case Instruction.EvaluateOperand<S> operand ->
+                            operand.end().getIndex();
                         case Instruction.PushOperand<S> push -> push.end().getIndex();
                         default -> nextIndex;
                     });
@@ -177,6 +192,11 @@ public final class Interpreter<S> {
                 }
                 nextIndex = branch.targets().get((Integer) values.getFirst()).getIndex();
             }
+            case Instruction.EvaluateOperand<S> operand -> {
+                if (activateWarningHandler(outcome.conditions(), operand.end().getIndex())) {
+                    return;
+                }
+            }
             case Instruction.Return<S> _ -> {
                 hasReturned = true;
                 nextIndex = program.getLength();
@@ -187,6 +207,25 @@ public final class Interpreter<S> {
         }
         rowCount = outcome.rowCount();
         raiseConditions(outcome.conditions(), null, nextIndex);
+    }
+
+    private void declareCursor(int cursorIndex) {
+        if (abandonedCursors.isEmpty()) {
+            cursors[cursorIndex] = null;
+        } else if (!abandonedCursors.equals(Set.of(cursorIndex))) {
+            shadowedCursors = addElement(shadowedCursors, cursorIndex);
+        }
+        index++;
+    }
+
+    private @Nullable Request<S> requestOpening(Instruction.OpenCursor<S> open) {
+        if (shadowedCursors.contains(open.cursorIndex())) {
+            throw new UnsupportedProgramException(
+                    "opening a cursor after an EXIT handler has left an inner block with another one; declare the handler in that block");
+        }
+        return cursors[open.cursorIndex()] == null
+                ? new Request<>(open.query(), List.of())
+                : raiseError(ProgramError.CURSOR_ALREADY_OPEN);
     }
 
     private @Nullable Request<S> requestFetch(Instruction.FetchRow<S> fetch) {
@@ -303,8 +342,9 @@ public final class Interpreter<S> {
     private boolean activateWarningHandler(List<Condition> raised, int resumeIndex) {
         for (int position = raised.size() - 1; position >= 0; position--) {
             Condition condition = raised.get(position);
-            if (condition.level() != Condition.Level.ERROR && activateHandler(condition, raised, resumeIndex)) {
-                return true;
+            if (condition.level() != Condition.Level.ERROR
+                    && program.getHandlerScope(index).findHandler(condition) != null) {
+                return activateHandler(condition, raised, resumeIndex);
             }
         }
         return false;
@@ -312,11 +352,12 @@ public final class Interpreter<S> {
 
     private boolean activateHandler(Condition condition, List<Condition> raised, int resumeIndex) {
         Handler handler = program.getHandlerScope(index).findHandler(condition);
-        if (handler == null) {
+        if (handler == null || program.getHandlerScope(index).isPending(handler)) {
             return false;
         }
         conditions = raised;
-        activeHandlers = append(activeHandlers, new ActiveHandler(handler, condition, raised, rowCount, resumeIndex));
+        activeHandlers =
+                append(activeHandlers, new ActiveHandler(handler, condition, raised, rowCount, index, resumeIndex));
         index = handler.body().getIndex();
         return true;
     }
@@ -331,11 +372,30 @@ public final class Interpreter<S> {
                 && activeHandlers.get(remainingCount - 1).handler().isWithinBlockOf(handler)) {
             remainingCount--;
         }
+        if (handler.exitsBlock()) {
+            activeHandlers
+                    .subList(remainingCount, activeHandlers.size())
+                    .forEach(active -> abandonCursors(handler.block(), active.raiseIndex()));
+        }
         activeHandlers = activeHandlers.subList(0, remainingCount);
         conditions = conditions.stream()
                 .filter(condition -> ended.conditions().stream().noneMatch(handled -> isSame(handled, condition)))
                 .toList();
-        index = handler.exitsBlock() ? handler.blockEnd().getIndex() : ended.resumeIndex();
+        index = handler.exitsBlock() ? handler.block().end().getIndex() : ended.resumeIndex();
+    }
+
+    private void abandonCursors(Program.Span exitedBlock, int raiseIndex) {
+        for (int cursorIndex = 0; cursorIndex < cursors.length; cursorIndex++) {
+            Program.Span block = program.getCursorBlock(cursorIndex);
+            if (block.containsIndex(raiseIndex)
+                    && block.start().getIndex() > exitedBlock.start().getIndex()) {
+                abandonedCursors = addElement(abandonedCursors, cursorIndex);
+            }
+        }
+    }
+
+    private static ImmutableSet<Integer> addElement(Set<Integer> set, int element) {
+        return ImmutableSet.<Integer>builder().addAll(set).add(element).build();
     }
 
     @SuppressWarnings("ReferenceEquality") // The handler's own statements can raise an equal condition.

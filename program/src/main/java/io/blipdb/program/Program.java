@@ -4,16 +4,23 @@ import java.util.List;
 
 /** The compiled body of a stored program. Immutable. {@code S} is the type of its SQL statements. */
 public final class Program<S> {
+    /** The instructions of a block. */
+    record Span(Label start, Label end) {
+        boolean containsIndex(int index) {
+            return index >= start.getIndex() && index < end.getIndex();
+        }
+    }
+
     private final List<Instruction<S>> instructions;
     private final List<HandlerScope> handlerScopes;
-    private final int cursorCount;
+    private final List<Span> cursorBlocks;
     private final boolean hasHandler;
 
     /** {@code handlerScopes} has one element for each of {@code instructions}. */
-    Program(List<Instruction<S>> instructions, List<HandlerScope> handlerScopes, int cursorCount) {
+    Program(List<Instruction<S>> instructions, List<HandlerScope> handlerScopes, List<Span> cursorBlocks) {
         this.instructions = List.copyOf(instructions);
         this.handlerScopes = List.copyOf(handlerScopes);
-        this.cursorCount = cursorCount;
+        this.cursorBlocks = List.copyOf(cursorBlocks);
         hasHandler = instructions.stream().anyMatch(Instruction.EndHandler.class::isInstance);
     }
 
@@ -38,6 +45,10 @@ public final class Program<S> {
     }
 
     int getCursorCount() {
-        return cursorCount;
+        return cursorBlocks.size();
+    }
+
+    Span getCursorBlock(int cursorIndex) {
+        return cursorBlocks.get(cursorIndex);
     }
 }

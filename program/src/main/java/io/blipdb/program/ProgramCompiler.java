@@ -3,6 +3,7 @@ package io.blipdb.program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the body of a stored program in one pass over its tokens. */
@@ -105,7 +106,7 @@ public final class ProgramCompiler<S> {
         List<Handler> handlers =
                 new DeclarationCompiler<>(tokens, grammar, code, block, end).compileAll(this::compileHandlerBody);
         if (!handlers.isEmpty()) {
-            code.setHandlerScope(new HandlerScope(handlers, outerHandlers));
+            code.setHandlerScope(new HandlerScope(handlers, true, outerHandlers));
         }
         if (!tokens.isAt("END")) {
             compileList();
@@ -128,7 +129,7 @@ public final class ProgramCompiler<S> {
         String keyword = tokens.peekKeyword(0);
         Label start = code.createBoundLabel();
         if (tokens.accept("WHILE")) {
-            compileTest(end, end);
+            compileTest(grammar::parseCondition, end, end);
             tokens.expect("DO");
         } else if (!tokens.accept("LOOP") && !tokens.accept("REPEAT")) {
             throw tokens.createSyntaxError("expected BEGIN, LOOP, WHILE or REPEAT after a label");
@@ -136,7 +137,7 @@ public final class ProgramCompiler<S> {
         compileList();
         if (keyword.equals("REPEAT")) {
             tokens.expect("UNTIL");
-            compileTest(start, end);
+            compileTest(grammar::parseCondition, start, end);
         } else {
             code.addInstruction(new Instruction.Jump<>(start));
         }
@@ -145,16 +146,16 @@ public final class ProgramCompiler<S> {
     }
 
     /** Compiles a condition that continues with the next instruction if it is true, and else at {@code otherwise}. */
-    private void compileTest(Label otherwise, Label end) {
+    private void compileTest(Function<VariableNames, S> parser, Label otherwise, Label end) {
         Label next = new Label();
-        code.addInstruction(new Instruction.Branch<>(grammar.parseCondition(block), List.of(next, otherwise), end));
+        code.addInstruction(new Instruction.Branch<>(parser.apply(block), List.of(next, otherwise), end));
         code.bindLabel(next);
     }
 
     private void compileIf() {
         tokens.expect("IF");
         Label end = new Label();
-        compileGuardedBranches("ELSEIF", end);
+        compileGuardedBranches(grammar::parseCondition, "ELSEIF", end);
         if (tokens.accept("ELSE")) {
             compileList();
         }
@@ -162,10 +163,10 @@ public final class ProgramCompiler<S> {
         code.bindLabel(end);
     }
 
-    private void compileGuardedBranches(String separator, Label end) {
+    private void compileGuardedBranches(Function<VariableNames, S> parser, String separator, Label end) {
         do {
             Label otherwise = new Label();
-            compileTest(otherwise, end);
+            compileTest(parser, otherwise, end);
             compileBranchBody(end);
             code.bindLabel(otherwise);
         } while (tokens.accept(separator));
@@ -181,9 +182,12 @@ public final class ProgramCompiler<S> {
         tokens.expect("CASE");
         Label end = new Label();
         if (tokens.accept("WHEN")) {
-            compileGuardedBranches("WHEN", end);
+            compileGuardedBranches(grammar::parseCondition, "WHEN", end);
         } else {
-            compileCandidates(end);
+            SqlGrammar.CaseOperand<S> operand = grammar.parseCaseOperand(block);
+            code.addInstruction(new Instruction.EvaluateOperand<>(operand.evaluation(), end));
+            tokens.expect("WHEN");
+            compileGuardedBranches(operand.comparisonParser(), "WHEN", end);
         }
         if (tokens.accept("ELSE")) {
             compileList();
@@ -192,20 +196,6 @@ public final class ProgramCompiler<S> {
         }
         tokens.expect("END", "CASE");
         code.bindLabel(end);
-    }
-
-    private void compileCandidates(Label end) {
-        SqlGrammar.CaseSelector<S> selector = grammar.parseCaseOperand(block);
-        int branchIndex = code.reserveInstruction();
-        List<Label> targets = new ArrayList<>();
-        tokens.expect("WHEN");
-        do {
-            selector.parseCandidate(block);
-            targets.add(code.createBoundLabel());
-            compileBranchBody(end);
-        } while (tokens.accept("WHEN"));
-        targets.add(code.createBoundLabel());
-        code.setInstruction(branchIndex, new Instruction.Branch<>(selector.buildStatement(), targets, end));
     }
 
     private void compileJump() {

@@ -1,6 +1,7 @@
 package io.blipdb.program;
 
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Parses the SQL within a program into statements of type {@code S}. Each method says what the {@link Outcome} of its
@@ -10,13 +11,12 @@ public interface SqlGrammar<S> {
     /** A new variable, and the statement that gives it its initial value. */
     record Variable<S>(int slot, S initializer) {}
 
-    /** Collects the WHEN values of a CASE with an operand. */
-    interface CaseSelector<S> {
-        void parseCandidate(VariableNames names);
-
-        /** The statement returns the index of the first equal candidate, or else their count, as an Integer. */
-        S buildStatement();
-    }
+    /** The operand of a CASE.
+     *
+     * @param evaluation stores its value, and returns nothing
+     * @param comparisonParser parses a WHEN value, into a {@link #parseCondition condition} that compares it with the stored one
+     */
+    record CaseOperand<S>(S evaluation, Function<VariableNames, S> comparisonParser) {}
 
     /** Collects the variables to which FETCH or GET DIAGNOSTICS assigns. */
     interface Targets<S> {
@@ -35,7 +35,7 @@ public interface SqlGrammar<S> {
     /** The statement returns the Integer 0 if the expression is true, and otherwise 1. */
     S parseCondition(VariableNames names);
 
-    CaseSelector<S> parseCaseOperand(VariableNames names);
+    CaseOperand<S> parseCaseOperand(VariableNames names);
 
     /** The statement stores the function's result, and returns nothing. */
     S parseReturnValue(VariableNames names);

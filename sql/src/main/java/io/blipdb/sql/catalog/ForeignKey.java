@@ -20,6 +20,10 @@ public record ForeignKey(
         CASCADE,
         SET_NULL;
 
+        public boolean writesChildren() {
+            return this == CASCADE || this == SET_NULL;
+        }
+
         public String getSqlName() {
             return name().replace('_', ' ');
         }

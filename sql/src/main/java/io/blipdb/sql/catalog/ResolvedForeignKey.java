@@ -43,6 +43,11 @@ public record ResolvedForeignKey(
                 parent == null ? null : Side.find(parent, definition.parentColumnNames()));
     }
 
+    /** Returns whether a write of the parent can write the child. */
+    public boolean hasCascade() {
+        return definition.onDelete().writesChildren() || definition.onUpdate().writesChildren();
+    }
+
     /** Returns the argument of errors 1451 and 1452. */
     public String formatForError() {
         QualifiedName childName = child.table().getQualifiedName();

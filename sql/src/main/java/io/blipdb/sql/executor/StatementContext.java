@@ -109,6 +109,18 @@ public interface StatementContext extends EvaluationContext {
         return false;
     }
 
+    /** Returns whether a handler in a function or trigger may continue after this statement fails. As in MySQL, its earlier rows then remain. */
+    default boolean keepsRowsAfterError() {
+        return false;
+    }
+
+    /** Returns how many ids an insert takes at first if it does not know its row count. The value outlives restarts. */
+    default long getIdCountEstimate() {
+        return 1;
+    }
+
+    default void raiseIdCountEstimate(long idCount) {}
+
     /** Returns whether this execution has run a stored function or trigger, which may have changed any row. */
     default boolean hasRunPrograms() {
         return false;

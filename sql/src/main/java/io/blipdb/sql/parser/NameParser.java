@@ -109,7 +109,21 @@ final class NameParser {
         if (!tokens.isAt(TokenType.AT_NAME)) {
             throw tokens.createError("expected a user variable");
         }
-        return tokens.advance().name().toLowerCase(Locale.ROOT);
+        String name = tokens.advance().name().toLowerCase(Locale.ROOT);
+        ObjectReferences references = tokens.findReferences();
+        if (references != null) {
+            references.getVariables().add(name);
+        }
+        return name;
+    }
+
+    static String parseAssignedVariableName(TokenCursor tokens) {
+        String name = parseUserVariableName(tokens);
+        ObjectReferences references = tokens.findReferences();
+        if (references != null) {
+            references.getAssignedVariables().add(name);
+        }
+        return name;
     }
 
     static SystemVariable parseSystemVariable(TokenCursor tokens) {

@@ -28,7 +28,9 @@ final class OperandParser {
             return literal;
         }
         if (tokens.isAt(TokenType.AT_NAME)) {
-            String name = NameParser.parseUserVariableName(tokens);
+            String name = tokens.isAt(1, ":=")
+                    ? NameParser.parseAssignedVariableName(tokens)
+                    : NameParser.parseUserVariableName(tokens);
             ExpressionNode value = ExpressionParser.parseClause(tokens, ":=");
             return value == null ? new UserVariable(name) : new UserVariableAssignment(name, value);
         }

@@ -10,6 +10,7 @@ import io.blipdb.program.VariableNames;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AssignmentTarget;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.EmbeddedStatement;
 import io.blipdb.sql.parser.tree.EmbeddedStatement.Usage;
@@ -30,7 +31,6 @@ import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the SQL within one stored program, for the compiler of its compound statements. Expressions become one-row queries. */
@@ -137,24 +137,23 @@ final class ProgramGrammar implements SqlGrammar<EmbeddedStatement> {
 
     @Override
     public EmbeddedStatement parseCondition(VariableNames names) {
-        return addBranch(null, List.of(parseExpression(names)));
+        return addBranch(parseExpression(names), List.of());
     }
 
     @Override
-    public SqlGrammar.CaseSelector<EmbeddedStatement> parseCaseOperand(VariableNames names) {
-        ExpressionNode operand = parseExpression(names);
-        List<ExpressionNode> candidates = new ArrayList<>();
-        return new SqlGrammar.CaseSelector<>() {
-            @Override
-            public void parseCandidate(VariableNames candidateNames) {
-                candidates.add(parseExpression(candidateNames));
-            }
-
-            @Override
-            public EmbeddedStatement buildStatement() {
-                return addBranch(operand, candidates);
-            }
-        };
+    public SqlGrammar.CaseOperand<EmbeddedStatement> parseCaseOperand(VariableNames names) {
+        ExpressionNode value = parseExpression(names);
+        int slot = variables.allocateSlot(new ProgramVariable("", ProgramVariable.Role.CASE_OPERAND, null));
+        List<AssignmentTarget> targets = List.of(new AssignmentTarget.Local(slot));
+        // A literal keeps its coercibility.
+        ExpressionNode operand =
+                value instanceof ExpressionNode.Literal ? value : new ExpressionNode.LocalVariable(slot);
+        return new SqlGrammar.CaseOperand<>(
+                addStatement(Usage.ASSIGNMENT, createQuery(value), targets),
+                candidateNames -> addBranch(
+                        new ExpressionNode.Comparison(
+                                ComparisonOperator.EQUAL, operand, parseExpression(candidateNames)),
+                        targets));
     }
 
     @Override
@@ -249,16 +248,12 @@ final class ProgramGrammar implements SqlGrammar<EmbeddedStatement> {
         return assignments;
     }
 
-    private EmbeddedStatement addBranch(@Nullable ExpressionNode operand, List<ExpressionNode> conditions) {
-        List<ExpressionNode.When> branches = IntStream.range(0, conditions.size())
-                .mapToObj(index ->
-                        new ExpressionNode.When(conditions.get(index), ExpressionNode.Literal.ofInteger(index)))
-                .toList();
+    private EmbeddedStatement addBranch(ExpressionNode condition, List<AssignmentTarget> operands) {
+        var branch = new ExpressionNode.When(condition, ExpressionNode.Literal.ofInteger(0));
         return addStatement(
                 Usage.BRANCH,
-                createQuery(
-                        new ExpressionNode.Case(operand, branches, ExpressionNode.Literal.ofInteger(branches.size()))),
-                List.of());
+                createQuery(new ExpressionNode.Case(null, List.of(branch), ExpressionNode.Literal.ofInteger(1))),
+                operands);
     }
 
     private EmbeddedStatement addAssignment(int slot, ExpressionNode value) {

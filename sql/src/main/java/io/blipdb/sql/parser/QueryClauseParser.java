@@ -60,7 +60,7 @@ final class QueryClauseParser {
     /** Parses a user variable, or a variable of the enclosing stored program. */
     static AssignmentTarget parseTarget(TokenCursor tokens) {
         if (tokens.isAt(TokenType.AT_NAME)) {
-            return new AssignmentTarget.User(NameParser.parseUserVariableName(tokens));
+            return new AssignmentTarget.User(NameParser.parseAssignedVariableName(tokens));
         }
         String name = NameParser.parseIdentifier(tokens);
         ProgramVariables variables = tokens.findProgramVariables();

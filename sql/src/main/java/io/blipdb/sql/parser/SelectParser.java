@@ -38,7 +38,8 @@ final class SelectParser {
     private SelectParser() {}
 
     static Select createSelect(List<SelectItem> items, List<TableReference> from) {
-        return new Select(false, false, false, 0, items, from, null, List.of(), false, null, List.of(), List.of());
+        return new Select(
+                false, false, false, false, 0, items, from, null, List.of(), false, null, List.of(), List.of());
     }
 
     static Select parseSelect(TokenCursor tokens) {
@@ -73,6 +74,7 @@ final class SelectParser {
                 distinct,
                 options.contains("STRAIGHT_JOIN"),
                 options.contains("SQL_CALC_FOUND_ROWS"),
+                options.contains("SQL_BUFFER_RESULT"),
                 timeoutMillis,
                 items,
                 from,

@@ -63,7 +63,7 @@ final class SetParser {
 
     private static SetItem parseItem(TokenCursor tokens, VariableScope scope) {
         if (tokens.isAt(TokenType.AT_NAME)) {
-            String name = NameParser.parseUserVariableName(tokens);
+            String name = NameParser.parseAssignedVariableName(tokens);
             tokens.expectAny("=", ":=");
             return new SetUserVariable(name, ExpressionParser.parseExpression(tokens));
         }

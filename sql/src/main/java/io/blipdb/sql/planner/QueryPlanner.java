@@ -198,6 +198,6 @@ public final class QueryPlanner {
     private static QueryBody selectAllColumns(List<TableReference> tables, @Nullable ExpressionNode where) {
         List<SelectItem> items = List.of(new SelectItem.AllColumns(null));
         return new QueryBody.Select(
-                false, false, false, 0, items, tables, where, List.of(), false, null, List.of(), List.of());
+                false, false, false, false, 0, items, tables, where, List.of(), false, null, List.of(), List.of());
     }
 }

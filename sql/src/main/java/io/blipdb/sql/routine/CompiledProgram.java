@@ -72,9 +72,11 @@ public final class CompiledProgram {
         this.usesInvoker = usesInvoker;
         this.ownPrivileges = ownPrivileges;
         variableTypes = body.variables().stream()
-                .map(variable -> variable.type() == null
-                        ? implicitTypes.apply(variable)
-                        : DataTypes.resolve(variable.type(), origin.databaseCollation(), variable.name()))
+                .map(variable -> variable.role() == ProgramVariable.Role.CASE_OPERAND
+                        ? SqlType.NULL
+                        : variable.type() == null
+                                ? implicitTypes.apply(variable)
+                                : DataTypes.resolve(variable.type(), origin.databaseCollation(), variable.name()))
                 .toList();
         assigners = IntStream.range(0, variableTypes.size())
                 .mapToObj(slot -> new ColumnAssigner(

@@ -4,6 +4,7 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs stored programs within the current statement. The {@link SessionAccess} of every client's statement is one. */
@@ -20,6 +21,6 @@ public interface ProgramCaller {
             @Nullable Object[] row,
             @Nullable AccountName viewDefiner);
 
-    /** {@code variables} has the columns of OLD and NEW in their slots, and receives their changes. */
-    void fireTrigger(CompiledProgram trigger, @Nullable Object[] variables);
+    /** {@code variables} has the columns of OLD and NEW in their slots, and receives their changes. Returns the slots to which NULL was assigned. */
+    Set<Integer> fireTrigger(CompiledProgram trigger, @Nullable Object[] variables);
 }

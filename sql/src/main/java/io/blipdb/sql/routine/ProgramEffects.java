@@ -28,6 +28,7 @@ public final class ProgramEffects {
     private final Set<Object> visitedDefinitions = new HashSet<>();
     private final Set<QualifiedName> readTables = new LinkedHashSet<>();
     private final Set<QualifiedName> writtenTables = new LinkedHashSet<>();
+    private final AccessedObjects accessedObjects = new AccessedObjects();
     private boolean writesData;
     private boolean hasLockingRead;
     private boolean hasSkippingRead;
@@ -83,7 +84,17 @@ public final class ProgramEffects {
         return writtenTables.contains(table);
     }
 
+    AccessedObjects getAccessedObjects() {
+        return accessedObjects;
+    }
+
     private void addReferences(ObjectReferences references, String database) {
+        for (String variable : references.getVariables()) {
+            accessedObjects.addVariable(
+                    variable,
+                    references.getAssignedVariables().contains(variable)
+                            || !references.getProcedures().isEmpty());
+        }
         var names = new NameResolver(database);
         writesData |= !references.getWrittenTables().isEmpty();
         hasLockingRead |= references.hasLockingRead();
@@ -99,6 +110,7 @@ public final class ProgramEffects {
     }
 
     private void addTable(QualifiedName name, boolean isWritten, boolean isInserted) {
+        accessedObjects.addTable(name, isWritten);
         View view = catalog.findView(name);
         Table table = catalog.findTable(name);
         if (view != null) {
@@ -114,6 +126,7 @@ public final class ProgramEffects {
             (isWritten ? writtenTables : readTables).add(name);
             generatesIds |= isInserted && table.findAutoIncrementPosition() >= 0;
             if (isWritten) {
+                accessedObjects.addCascades(table, catalog);
                 addTriggers(table);
             }
         }

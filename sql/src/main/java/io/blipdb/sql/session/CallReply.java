@@ -25,13 +25,16 @@ record CallReply(Session session, StatementRequest request, ExecutionControl con
         return result.error() != null;
     }
 
-    /** Returns false if {@code error}, which has undone {@code segment}, ends the call. */
-    boolean tryPassToHandlers(SqlException error, CallSegment segment) {
+    /** Repeats the {@code segment} that a lock {@code error} has undone, so that its earlier statements remain and its handlers run. Returns false if the error ends the call. */
+    boolean tryRepeatStepwise(SqlException error, CallSegment segment) {
         CallPosition start = segment.findStart();
         boolean isLockError = error.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT
                 || error.getCode() == ErrorCode.LOCK_NOWAIT
                 || error.getCode() == ErrorCode.LOCK_DEADLOCK;
-        if (!isLockError || start == null || start.isStepwise() || !segment.hasMetHandler()) {
+        if (!isLockError || start == null || start.isStepwise()) {
+            return false;
+        }
+        if (error.getCode() == ErrorCode.LOCK_DEADLOCK && !segment.wasAutocommitted() && !segment.hasMetHandler()) {
             return false;
         }
         ProcedureCall call = session.findCall();

@@ -133,8 +133,7 @@ final class CallSegment {
 
         Execution current = new Execution(position);
         wasAutocommitted = current.isAutocommitted;
-        hasMetHandler |= position.stack().getFrames().stream()
-                .anyMatch(frame -> frame.getProgram().getBody().program().hasHandler());
+        hasMetHandler |= position.stack().hasHandler();
         execution = current;
         try {
             state.setRowCount(position.rowCount());

@@ -60,6 +60,6 @@ record CallStep(
     }
 
     List<SqlType> getVariableTypes() {
-        return position.stack().getTop().getProgram().getVariableTypes();
+        return position.stack().getTop().getVariableTypes();
     }
 }

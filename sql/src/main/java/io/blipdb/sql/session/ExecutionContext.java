@@ -193,6 +193,16 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     }
 
     @Override
+    public long getIdCountEstimate() {
+        return getPrograms().getIdCountEstimate();
+    }
+
+    @Override
+    public void raiseIdCountEstimate(long idCount) {
+        getPrograms().raiseIdCountEstimate(idCount);
+    }
+
+    @Override
     public void startCall(CallCommand call, List<TypedValue> arguments, ResultSink sink) {
         callResult = getPrograms().getSegment().startCall(call, arguments, sink);
     }

@@ -74,6 +74,11 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
     }
 
     @Override
+    public boolean keepsRowsAfterError() {
+        return runner.hasHandlerInInvocation();
+    }
+
+    @Override
     public void startCall(CallCommand call, List<TypedValue> arguments, ResultSink sink) {
         callee = runner.enterProcedure(call, arguments, List.of(), this);
     }
@@ -90,10 +95,11 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
                         .build();
     }
 
-    /** The client's statement may be executed again or rolled back after these errors, so a handler could not rely on its writes. */
+    /** The client's statement may be executed again or rolled back after these errors, so a handler could not rely on its writes.
+     * A handler that took error 1235 would hide that the program does not do what it does on MySQL. */
     @Override
     public Condition toHandledCondition(SqlException error) {
-        if (error.isTransient() || Failures.endsTransaction(error)) {
+        if (error.isTransient() || Failures.endsTransaction(error) || error.getCode() == ErrorCode.NOT_SUPPORTED_YET) {
             throw error;
         }
         return ProgramException.toCondition(error);

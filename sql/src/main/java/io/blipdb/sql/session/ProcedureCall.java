@@ -2,6 +2,8 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.ErrorCode;
@@ -23,6 +25,7 @@ import io.blipdb.sql.session.program.ResultCollector;
 import io.blipdb.sql.session.program.StatementResult;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.type.codec.CellSelection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A router can repeat the request until something of it has committed. Any commit but the last therefore pins the session.
  */
 final class ProcedureCall extends ForwardingClient {
+    private static final Duration REPEATED_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(1);
+
     private final Session session;
     private final StatementRequest request;
     private final MemoryAccount memory = new MemoryAccount();
@@ -50,6 +55,9 @@ final class ProcedureCall extends ForwardingClient {
     private @Nullable SqlException lostTransactionError;
     private boolean isInterrupted;
     private boolean hasCommitted;
+
+    /** Runs from error 1205 of a segment until one of its repeated statements has failed. */
+    private @Nullable Stopwatch sinceLockTimeout;
 
     /** The account's MAX_STATEMENT_TIME, which covers the whole call, or 0. */
     private long timeoutMillis;
@@ -89,6 +97,13 @@ final class ProcedureCall extends ForwardingClient {
         return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.getStartNanos());
     }
 
+    /** The statement that a segment has timed out for does not wait for all of {@code timeout} again. */
+    Duration limitLockWait(Duration timeout) {
+        return sinceLockTimeout != null && sinceLockTimeout.elapsed().compareTo(REPEATED_LOCK_WAIT_TIMEOUT) < 0
+                ? Comparators.min(timeout, REPEATED_LOCK_WAIT_TIMEOUT)
+                : timeout;
+    }
+
     void releaseMemory() {
         memory.reset();
     }
@@ -118,6 +133,7 @@ final class ProcedureCall extends ForwardingClient {
      */
     void repeatStepwise(CallPosition start, SqlException error, boolean wasAutocommitted) {
         lostTransactionError = error.getCode() == ErrorCode.LOCK_DEADLOCK && !wasAutocommitted ? error : null;
+        sinceLockTimeout = error.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT ? Stopwatch.createStarted() : null;
         scheduleStep(() -> startSegment(start.toStepwise(), false, false));
     }
 
@@ -177,6 +193,7 @@ final class ProcedureCall extends ForwardingClient {
             abandon();
         } else if (step.isSegment()
                 || code == ErrorCode.UNKNOWN_COM_ERROR
+                || code == ErrorCode.NOT_SUPPORTED_YET
                 || code == ErrorCode.QUERY_INTERRUPTED
                 || code == ErrorCode.SERVER_SHUTDOWN) {
             finishCall(error, UpdateResult.EMPTY);
@@ -211,6 +228,7 @@ final class ProcedureCall extends ForwardingClient {
                 .collect(Collectors.toCollection(ArrayList::new));
         Condition failure = error == null ? null : ProgramException.toCondition(error);
         if (failure != null) {
+            sinceLockTimeout = null;
             conditions.removeIf(condition -> condition.number() == failure.number());
             conditions.add(failure);
         }
@@ -253,7 +271,7 @@ final class ProcedureCall extends ForwardingClient {
         EmbeddedStatement statement =
                 requireNonNull(frame.getInterpreter().advance()).statement();
         Statement syntax = requireNonNull(statement.syntax());
-        String planKey = frame.getProgram().getPlanKey(statement);
+        String planKey = frame.getPlanKey(statement);
         usage = statement.usage();
         try {
             SqlException error = lostTransactionError;

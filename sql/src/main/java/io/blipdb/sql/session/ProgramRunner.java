@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.program.Condition;
 import io.blipdb.program.Interpreter;
 import io.blipdb.program.Request;
+import io.blipdb.program.UnsupportedProgramException;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
@@ -43,6 +44,7 @@ import io.blipdb.sql.type.TypedValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,7 @@ final class ProgramRunner {
 
     private final List<ValueClaim> claims = new ArrayList<>(0);
     private int usedClaimCount;
+    private long idCountEstimate = 1;
     private boolean hasRunPrograms;
     private @Nullable CallSegment segment;
     private @Nullable Map<SystemVariable, @Nullable Object> initialSettings;
@@ -142,6 +145,24 @@ final class ProgramRunner {
         return claim;
     }
 
+    long getIdCountEstimate() {
+        return idCountEstimate;
+    }
+
+    void raiseIdCountEstimate(long idCount) {
+        idCountEstimate = Math.max(idCountEstimate, idCount);
+    }
+
+    /** Returns whether a function or trigger that is running, or a procedure within one, declares a handler. */
+    boolean hasHandlerInInvocation() {
+        for (CallStack stack : stacks.subList(stacks.size() - invokers.size(), stacks.size())) {
+            if (stack.hasHandler()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     @Nullable
     Object callFunction(
             CompiledProgram function,
@@ -166,9 +187,11 @@ final class ProgramRunner {
         return frame.getVariables()[function.getParameterCount()];
     }
 
-    /** As in MySQL, the warnings of a trigger that succeeds are dropped. */
-    void fireTrigger(CompiledProgram trigger, @Nullable Object[] variables, ExecutionContext invoker) {
-        runInvocation(enterProgram(trigger, List.of(), variables, null, List.of()), invoker);
+    /** As in MySQL, the warnings of a trigger that succeeds are dropped. Returns the slots to which it has assigned NULL. */
+    Set<Integer> fireTrigger(CompiledProgram trigger, @Nullable Object[] variables, ExecutionContext invoker) {
+        Frame frame = enterProgram(trigger, List.of(), variables, null, List.of());
+        runInvocation(frame, invoker);
+        return frame.getNullAssignedSlots();
     }
 
     /** Returns the frame of a procedure that starts with {@code conditions} in its diagnostics area. */
@@ -241,9 +264,13 @@ final class ProgramRunner {
                 returnToCaller(stack);
                 continue;
             }
-            Request<EmbeddedStatement> request = frame.getInterpreter().advance();
-            if (request != null) {
-                return request;
+            try {
+                Request<EmbeddedStatement> request = frame.getInterpreter().advance();
+                if (request != null) {
+                    return request;
+                }
+            } catch (UnsupportedProgramException refusal) {
+                throw SqlException.unsupported(requireNonNull(refusal.getMessage()));
             }
             state.setRowCount(frame.getInterpreter().getRowCount());
         }
@@ -255,19 +282,19 @@ final class ProgramRunner {
         Catalog catalog = root.usesTransaction()
                 ? session.getEngine().getLocalCatalog().getAtSnapshot(root.getTransaction())
                 : getLatestCatalog();
-        CompiledProgram program = frame.getProgram();
         return session.getEngine()
                 .getPlanCache()
                 .getEmbeddedPlan(
-                        program.getPlanKey(statement),
+                        frame.getPlanKey(statement),
                         requireNonNull(statement.syntax()),
-                        program.getVariableTypes(),
+                        frame.getVariableTypes(),
                         new PlanRequest(
                                 catalog, state, session.getAccount(catalog), control.canBlock(), System.nanoTime()));
     }
 
     /**
-     * Executes the statement of {@code request} for the top frame of {@code stack}. One that fails is undone by itself.
+     * Executes the statement of {@code request} for the top frame of {@code stack}. As in MySQL, one that fails is undone by itself,
+     * except within a function or trigger.
      *
      * @param plan null if it has not been planned yet
      */
@@ -276,7 +303,7 @@ final class ProgramRunner {
         NestedContext context = createContext(frame);
         EmbeddedStatement statement = request.statement();
         Transaction transaction = root.usesTransaction() ? root.getTransaction() : null;
-        Savepoint savepoint = transaction == null ? null : transaction.createSavepoint();
+        Savepoint savepoint = transaction == null || !invokers.isEmpty() ? null : transaction.createSavepoint();
         StatementResult result = statement.syntax() == null
                 ? StatementResult.EMPTY
                 : executeStatement(statement, plan, frame, context, transaction);
@@ -284,8 +311,8 @@ final class ProgramRunner {
         if (callee != null && result.error() == null) {
             stack.pushFrame(callee);
         } else if (!new ResultDelivery(frame, context, root.getMemoryAccount()).deliverResult(request, result)
-                && transaction != null) {
-            transaction.rollbackTo(requireNonNull(savepoint));
+                && savepoint != null) {
+            root.getTransaction().rollbackTo(savepoint);
         }
     }
 

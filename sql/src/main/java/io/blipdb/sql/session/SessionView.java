@@ -32,6 +32,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,8 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
-    public void fireTrigger(CompiledProgram trigger, @Nullable Object[] variables) {
-        context.getPrograms().fireTrigger(trigger, variables, context);
+    public Set<Integer> fireTrigger(CompiledProgram trigger, @Nullable Object[] variables) {
+        return context.getPrograms().fireTrigger(trigger, variables, context);
     }
 
     @Override

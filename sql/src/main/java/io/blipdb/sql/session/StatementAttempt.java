@@ -310,7 +310,7 @@ final class StatementAttempt implements ResultSink {
     private void answerWithError(SqlException error) {
         ProgramRunner programs = context.findPrograms();
         CallSegment segment = programs != null ? programs.findSegment() : null;
-        if (segment == null || !new CallReply(session, request, control).tryPassToHandlers(error, segment)) {
+        if (segment == null || !new CallReply(session, request, control).tryRepeatStepwise(error, segment)) {
             session.getAudit().recordResult(request, error, 0);
             client.finishWithError(error);
         }

@@ -265,7 +265,9 @@ final class StatementPipeline {
         LockPolicy.Replay replay = !request.isReplay()
                 ? LockPolicy.Replay.NONE
                 : session.getMigration().isReplaying() ? LockPolicy.Replay.MOVE : LockPolicy.Replay.CONFLICT;
-        Duration waitTimeout = session.getVariables().getStatementSettings().lockWaitTimeout();
+        Duration sessionTimeout = session.getVariables().getStatementSettings().lockWaitTimeout();
+        ProcedureCall call = session.findCall();
+        Duration waitTimeout = call == null ? sessionTimeout : call.limitLockWait(sessionTimeout);
         open.getStatementControl().setLockPolicy(new LockPolicy(kind, waitTimeout, replay, plan.findChildKeyspaces()));
     }
 

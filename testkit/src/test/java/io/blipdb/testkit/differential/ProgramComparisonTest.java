@@ -2,7 +2,6 @@ package io.blipdb.testkit.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -35,23 +34,28 @@ class ProgramComparisonTest {
 
     static List<ProgramScript> readScripts() throws IOException {
         List<ProgramScript> scripts = new ArrayList<>();
-        for (String subject : List.of("language", "triggers", "privileges", "interactions")) {
+        for (String subject :
+                List.of("language", "triggers", "privileges", "interactions", "evaluation-order", "corner-cases")) {
             scripts.addAll(ProgramScript.readCases("program-" + subject + ".sql"));
         }
         return scripts;
     }
 
-    static List<ProgramScript> readKnownIssues() throws IOException {
-        List<ProgramScript> scripts = new ArrayList<>(ProgramScript.readCases("program-known-issues.sql"));
-        // An EXIT handler leaves a block with an open cursor.
-        scripts.add(ProgramGenerator.generateScript(222));
-        return scripts;
+    static List<ProgramScript> readRefusals() throws IOException {
+        return ProgramScript.readCases("program-refusals.sql");
     }
 
     static Stream<ProgramScript> generateScripts() {
+        return getSeeds().mapToObj(ProgramGenerator::generateScript);
+    }
+
+    static Stream<ProgramScript> generateWriteScripts() {
+        return getSeeds().mapToObj(ProgramWriteGenerator::generateScript);
+    }
+
+    private static LongStream getSeeds() {
         long firstSeed = Long.getLong("blipdb.firstProgramSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("blipdb.programSeedCount", 60))
-                .mapToObj(ProgramGenerator::generateScript);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("blipdb.programSeedCount", 60));
     }
 
     @ParameterizedTest
@@ -69,11 +73,32 @@ class ProgramComparisonTest {
                 .isEmpty();
     }
 
+    /** MySQL does not get the statements that the node has refused, so those must have changed nothing. */
     @ParameterizedTest
-    @MethodSource("readKnownIssues")
-    @ExpectedFailure(issue = "program_differs_from_mysql", message = "MySQL: .*BlipDB: ")
-    void cornerCasesBehaveAsInMySql(ProgramScript script) throws Exception {
-        assertThat(compareScript(script)).as(script.name()).isEmpty();
+    @MethodSource("generateWriteScripts")
+    void generatedWritesBehaveAsInMySqlOrAreRefused(ProgramScript script) throws Exception {
+        String transcript = servers.runOnNode(OPTIONS, script::runStatements);
+        ProgramScript accepted = script.removeRefusedStatements(transcript);
+        String acceptedTranscript = transcript.replaceAll("error 1235 .*\n", "");
+        assertThat(
+                        accepted
+                                .listDifferences(
+                                        servers.runOnMySql(OPTIONS, accepted::runStatements), acceptedTranscript)
+                                .stream()
+                                .limit(1))
+                .as(() -> script + "\n" + String.join(";\n", script.statements()))
+                .isEmpty();
+    }
+
+    /** The statement before the last is refused, and the last one returns what it would without that. */
+    @ParameterizedTest
+    @MethodSource("readRefusals")
+    void refusalChangesNothing(ProgramScript script) throws Exception {
+        String transcript = servers.runOnNode(OPTIONS, script::runStatements);
+        List<String> lines = transcript.lines().toList();
+        assertThat(lines.get(lines.size() - 2)).startsWith("error 1235");
+        assertThat(servers.runOnMySql(OPTIONS, script.removeRefusedStatements(transcript)::runStatements))
+                .endsWith("\n" + lines.getLast());
     }
 
     private static List<String> compareScript(ProgramScript script) throws SQLException {

@@ -70,6 +70,17 @@ record ProgramScript(String name, List<String> statements) {
                 .toList();
     }
 
+    /** Returns this script without the statements that {@code transcript} shows as refused. */
+    ProgramScript removeRefusedStatements(String transcript) {
+        List<String> lines = Splitter.on('\n').splitToList(transcript);
+        return new ProgramScript(
+                name,
+                IntStream.range(0, statements.size())
+                        .filter(index -> !lines.get(index).startsWith("error 1235"))
+                        .mapToObj(statements::get)
+                        .toList());
+    }
+
     @Override
     public String toString() {
         return name;

@@ -192,6 +192,45 @@ class ProgramConcurrencyTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"DO 0, '', 1205", "BEGIN, '', 1205", "DO 0, NOWAIT, 3572"})
+    void unhandledLockErrorKeepsTheEarlierStatements(String start, String waitOption, int expectedError) {
+        cluster.executeStatement(
+                administrator,
+                "CREATE PROCEDURE sell() BEGIN INSERT INTO claim VALUES (1);"
+                        + " SELECT sold INTO @sold FROM event WHERE id = 1 FOR UPDATE " + waitOption
+                        + "; INSERT INTO claim VALUES (2); END");
+        SimulatedConnection buyer = openBuyers().get(1);
+        cluster.executeScript(administrator, "BEGIN; SELECT * FROM event WHERE id = 1 FOR UPDATE");
+        cluster.executeScript(buyer, "SET innodb_lock_wait_timeout = 2; " + start);
+
+        assertThat(cluster.tryStatement(buyer, "CALL sell()")).isEqualTo(expectedError);
+        assertThat(cluster.executeScript(buyer, "COMMIT; SELECT id FROM claim").listKeys())
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DO 0", "BEGIN"})
+    void streamedInsertGetsConsecutiveIdsWhileOtherNodesInsert(String start) {
+        cluster.executeScript(administrator, """
+   CREATE TABLE entry (id INT AUTO_INCREMENT PRIMARY KEY, position INT);
+   CREATE FUNCTION count_entries() RETURNS INT RETURN (SELECT COUNT(position) FROM entry)""");
+        List<SimulatedConnection> buyers = openBuyers();
+        for (int round = 0; round < 8; round++) {
+            buyers.forEach(buyer -> cluster.executeStatement(buyer, "INSERT INTO entry () VALUES ()"));
+        }
+
+        cluster.executeScript(
+                buyers.get(1),
+                start + "; INSERT INTO entry (position) SELECT count_entries() FROM seat, seat AS other; COMMIT");
+
+        assertThat(cluster.executeStatement(
+                                buyers.get(1),
+                                "SELECT COUNT(*), MAX(position), MAX(id - position - LAST_INSERT_ID()) FROM entry WHERE position IS NOT NULL")
+                        .rows())
+                .containsExactly(List.of("25", "24", "0"));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"SELECT * FROM seat", "INSERT INTO booking VALUES (1, 1, 1)"})
     void earlierTransactionCommitsNoRowWithoutANewTrigger(String firstStatement) {
         SimulatedConnection buyer = openBuyers().get(1);

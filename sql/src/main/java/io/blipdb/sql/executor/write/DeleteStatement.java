@@ -16,11 +16,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes.
- */
+/** A planned DELETE. Unless it goes row by row, it finds all rows before it deletes one, so that joins and subqueries see none of its changes. */
 public record DeleteStatement(
         PlannedRows rows,
         List<Target> targets,
@@ -28,7 +27,8 @@ public record DeleteStatement(
         CascadedRowAction cascadedRowAction,
         RowLimit limit,
         boolean ignore,
-        ReturningClause returning)
+        ReturningClause returning,
+        EvaluationOrder order)
         implements ExecutableStatement {
     public record Target(TargetSlots source, TableWriter writer, RowTriggers triggers) {}
 
@@ -73,9 +73,33 @@ public record DeleteStatement(
         for (Target target : targets) {
             target.writer().requireCurrentSchema(context);
         }
+        if (order == EvaluationOrder.ROW_BY_ROW) {
+            long[] deletedCount = {0};
+            findDeletions(statement, deletion -> {
+                StoredRow row = readCurrentRow(deletion, context);
+                deletedCount[0] += row != null && deleteRow(deletion.target(), row, context, sink) ? 1 : 0;
+            });
+            sink.setUpdateResult(deletedCount[0], deletedCount[0], 0, "");
+        } else {
+            List<Deletion> deletions = new ArrayList<>();
+            context.runAndComplete(
+                    () -> findDeletions(statement, deletions::add), () -> deleteRows(deletions, context, sink));
+        }
+    }
+
+    private boolean deleteRow(Target target, StoredRow row, WriteContext context, ResultSink sink) {
+        boolean isDeleted = target.triggers().deleteRow(target.writer(), row, context);
+        if (isDeleted) {
+            returning.addRow(row.values(), rows.frameSize(), context.getStatement(), sink);
+        }
+        return isDeleted;
+    }
+
+    private void deleteRows(List<Deletion> selectedRows, WriteContext context, ResultSink sink) {
+        StatementContext statement = context.getStatement();
         long deletedCount = 0;
         Set<ByteBuffer> ignoredKeys = new HashSet<>();
-        List<Deletion> deletions = collectDeletions(statement);
+        List<Deletion> deletions = selectedRows;
         boolean refusesCascadedRow = cascadedRowAction == CascadedRowAction.REFUSE
                 && deletions.size() > limit.evaluateEnd(rows.createFrame(), statement);
         if (refusesCascadedRow) {
@@ -84,13 +108,11 @@ public record DeleteStatement(
         while (!deletions.isEmpty()) {
             int cascadedCount = 0;
             for (Deletion deletion : deletions) {
-                Target target = deletion.target();
                 StoredRow row = readCurrentRow(deletion, context);
                 if (row == null) {
                     cascadedCount++;
-                } else if (target.triggers().deleteRow(target.writer(), row, context)) {
+                } else if (deleteRow(deletion.target(), row, context, sink)) {
                     deletedCount++;
-                    returning.addRow(row.values(), rows.frameSize(), statement, sink);
                 } else {
                     ignoredKeys.add(ByteBuffer.wrap(deletion.key()));
                 }
@@ -128,6 +150,11 @@ public record DeleteStatement(
 
     private List<Deletion> collectDeletions(StatementContext context) {
         List<Deletion> deletions = new ArrayList<>();
+        findDeletions(context, deletions::add);
+        return deletions;
+    }
+
+    private void findDeletions(StatementContext context, Consumer<Deletion> consumer) {
         long[] valueBytes = {0};
         MatchedRows matchedRows = joined ? new MatchedRows() : null;
         @Nullable Object[] frame = rows.createFrame();
@@ -143,11 +170,10 @@ public record DeleteStatement(
                             ? null
                             : target.source().bufferRow(frame, context);
                     context.getMemoryAccount().reserve(BUFFERED_KEY_BYTES + key.length);
-                    deletions.add(new Deletion(target, key, row));
+                    consumer.accept(new Deletion(target, key, row));
                 }
             }
             return true;
         });
-        return deletions;
     }
 }

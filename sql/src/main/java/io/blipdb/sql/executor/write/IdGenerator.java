@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills the AUTO_INCREMENT column of the rows of one execution, and keeps the sequence above their explicit values. */
 final class IdGenerator {
+    static final long MAX_BLOCK_SIZE = 65_535;
     private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
 
     private final AutoIncrementColumn column;
@@ -36,6 +37,9 @@ final class IdGenerator {
 
     private long highestValue;
 
+    /** The number of ids that {@link #extendValues} has taken. */
+    private long extendedCount;
+
     IdGenerator(AutoIncrementColumn column, StatementContext context) {
         this.column = column;
         this.context = context;
@@ -46,6 +50,7 @@ final class IdGenerator {
      * Generates a value for {@code row} if it asks for one. The first request allocates {@code remainingRowCount}
      * values at once, because drivers compute the keys of a multi-row INSERT from the first.
      *
+     * @param remainingRowCount 0 if that is unknown
      * @return the generated value, which stays unused until {@link #recordRow}, or 0
      */
     long fillRow(@Nullable Object[] row, long remainingRowCount) {
@@ -58,7 +63,11 @@ final class IdGenerator {
         unused = unused.alignTo(step, context.getAutoIncrementOffset());
         if (unused.getSize() == 0) {
             publishExplicitValues();
-            allocateValues(remainingRowCount * step);
+            if (remainingRowCount == 0) {
+                extendValues(step);
+            } else {
+                allocateValues(remainingRowCount * step);
+            }
             unused = allocated.alignTo(step, context.getAutoIncrementOffset());
         }
         if (unused.getSize() == 0 || Long.compareUnsigned(unused.start(), column.maxValue()) > 0) {
@@ -114,6 +123,26 @@ final class IdGenerator {
         pendingExplicitValue = 0;
     }
 
+    /** Like MySQL, takes blocks that double. The ids have to be consecutive, so a gap restarts the statement with a larger first block. */
+    private void extendValues(long step) {
+        ValueBlock previous = allocated;
+        long estimate = previous.getSize() == 0
+                ? context.getInputs().getValue(createSource(0), Long.class, context::getIdCountEstimate)
+                : Math.min(2 * previous.getSize() / step, MAX_BLOCK_SIZE);
+        allocateValues(estimate * step);
+        extendedCount += estimate;
+        if (previous.getSize() != 0
+                && allocated.start() != previous.end()
+                && Long.compareUnsigned(highestValue, previous.end()) < 0) {
+            context.raiseIdCountEstimate(2 * extendedCount);
+            throw new RestartStatementException(READY);
+        }
+    }
+
+    private Source createSource(long valueCount) {
+        return new Source(Kind.GENERATED_IDS, column.table().getDefinition().autoIncrementId(), valueCount);
+    }
+
     private ValueBlock claimValues(long valueCount) {
         if (claim != null) {
             // Only the first claim outlives a restart, so a later one has to be awaited in place.
@@ -131,9 +160,7 @@ final class IdGenerator {
 
     private void allocateValues(long valueCount) {
         isReplayed = true;
-        Source source =
-                new Source(Kind.GENERATED_IDS, column.table().getDefinition().autoIncrementId(), valueCount);
-        long start = context.getInputs().getValue(source, Long.class, () -> {
+        long start = context.getInputs().getValue(createSource(valueCount), Long.class, () -> {
             isReplayed = false;
             return claimValues(valueCount).start();
         });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Savepoint;
 import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of an {@link InsertStatement}: resolves duplicates and counts rows as MySQL does. */
 final class InsertExecution {
-    private static final long MAX_ID_BLOCK_SIZE = 65_535;
 
     private final InsertStatement plan;
     private final TableWriter writer;
@@ -27,10 +27,20 @@ final class InsertExecution {
     private final WriteContext context;
     private final ResultSink sink;
     private final @Nullable Object[] frame;
+    private RowOrigin origin = RowOrigin.BULK_INSERT;
+
+    /** The number of the source's rows, or 0 if they are streamed. */
+    private long expectedCount;
+
+    private long recordCount;
     private long insertedCount;
     private long deletedCount;
     private long updatedCount;
     private long unchangedCount;
+
+    /** The unchanged rows whose assigned values a trigger has reverted. MySQL counts them as affected. */
+    private long revertedCount;
+
     private long firstGeneratedId;
     private long lastWrittenId;
 
@@ -45,26 +55,42 @@ final class InsertExecution {
 
     void insertRows() {
         StatementContext statement = context.getStatement();
-
         writer.requireCurrentSchema(context);
-        InsertSource.Rows rows = plan.source().openRows(frame, context);
-        for (long rowNumber = 1; rowNumber <= rows.rowCount(); rowNumber++) {
-            statement.countKeyedRow();
-            context.startRow(rows.origin(), rowNumber);
-            @Nullable
-            Object[] row =
-                    plan.triggers().hasTrigger(TriggerEvent.BEFORE_INSERT) ? buildTriggeredRow(rows) : buildRow(rows);
-            context.tryWrite(() -> insertRow(row, rows));
-        }
-        if (ids != null) {
-            ids.publishValues();
-        }
+        context.runAndComplete(this::insertSourceRows, () -> {
+            if (ids != null) {
+                ids.publishValues();
+            }
+        });
         if (firstGeneratedId != 0 && plan.setsLastInsertId()) {
             statement.setGeneratedId(firstGeneratedId);
         }
-        long affectedCount = insertedCount + deletedCount + 2 * updatedCount;
-        long insertId = rows.origin() == RowOrigin.FILE ? 0 : firstGeneratedId != 0 ? firstGeneratedId : lastWrittenId;
-        sink.setUpdateResult(affectedCount, affectedCount + unchangedCount, insertId, formatInformation(rows));
+        long affectedCount = insertedCount + deletedCount + 2 * updatedCount + revertedCount;
+        long insertId = origin == RowOrigin.FILE ? 0 : firstGeneratedId != 0 ? firstGeneratedId : lastWrittenId;
+        sink.setUpdateResult(affectedCount, affectedCount + unchangedCount, insertId, formatInformation());
+    }
+
+    private void insertSourceRows() {
+        if (plan.source() instanceof QuerySource query && query.isStreamed(context.getStatement())) {
+            query.streamRows(frame, context, this::insertNextRow);
+            return;
+        }
+        InsertSource.Rows rows = plan.source().openRows(frame, context);
+        origin = rows.origin();
+        expectedCount = rows.rowCount();
+        while (recordCount < expectedCount) {
+            insertNextRow(rows.reader());
+        }
+    }
+
+    private void insertNextRow(InsertSource.RowReader reader) {
+        context.getStatement().countKeyedRow();
+        context.startRow(origin, ++recordCount);
+        @Nullable
+        Object @Nullable [] row =
+                plan.triggers().hasTrigger(TriggerEvent.BEFORE_INSERT) ? buildTriggeredRow(reader) : buildRow(reader);
+        if (row != null) {
+            context.tryWrite(() -> insertRow(row));
+        }
     }
 
     /** Without a VALUES list, MySQL takes ids in blocks of 1, 2, 4 and so on, and skips the rest of the last. */
@@ -73,26 +99,33 @@ final class InsertExecution {
                 ? rowCount
                 : Math.min(
                         2 * Long.highestOneBit(rowCount) - 1,
-                        Math.ceilDiv(rowCount, MAX_ID_BLOCK_SIZE) * MAX_ID_BLOCK_SIZE);
+                        Math.ceilDiv(rowCount, IdGenerator.MAX_BLOCK_SIZE) * IdGenerator.MAX_BLOCK_SIZE);
     }
 
-    private @Nullable Object[] buildRow(InsertSource.Rows rows) {
-        @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
+    private @Nullable Object[] buildRow(InsertSource.RowReader reader) {
+        @Nullable Object[] row = plan.defaults().buildRow(reader, context);
         if (context.getRowNumber() == 1) {
             plan.defaults().reportMissingDefaults(context.getStatement());
         }
         return row;
     }
 
-    /** The effects of the triggers stay even if IGNORE then skips the row. */
-    private @Nullable Object[] buildTriggeredRow(InsertSource.Rows rows) {
+    /** The effects of the triggers stay even if IGNORE then skips the row. Returns null if it has done so. */
+    private @Nullable Object @Nullable [] buildTriggeredRow(InsertSource.RowReader reader) {
         context.setDefersNullChecks(true);
-        @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
+        @Nullable Object[] row = plan.defaults().buildRow(reader, context);
         plan.defaults().clearMissingDefaults(row);
         AutoIncrementColumn idColumn = plan.autoIncrement();
         boolean lacksId = idColumn != null && row[idColumn.position()] == null;
         writer.getRules().prepareForTriggers(row, context);
-        plan.triggers().fireTriggers(TriggerEvent.BEFORE_INSERT, null, row, context);
+        String nullColumn = plan.triggers().fireTriggers(TriggerEvent.BEFORE_INSERT, null, row, context);
+        boolean ignores = plan.duplicateHandling() == DuplicateHandling.IGNORE;
+        if (nullColumn != null && ignores && origin == RowOrigin.SINGLE_INSERT) {
+            return null;
+        }
+        if (nullColumn != null && !(ignores && plan.source() instanceof QuerySource)) {
+            throw context.createAssignedNullError(nullColumn);
+        }
         if (lacksId && Long.valueOf(0).equals(row[requireNonNull(idColumn).position()])) {
             // Under NO_AUTO_VALUE_ON_ZERO, the 0 that stands for the missing id would be stored.
             row[idColumn.position()] = null;
@@ -102,27 +135,32 @@ final class InsertExecution {
         return row;
     }
 
-    private void insertRow(@Nullable Object[] row, InsertSource.Rows rows) {
+    private void insertRow(@Nullable Object[] row) {
         writer.getRules().completeRow(row, context);
-        long generatedId = ids == null ? 0 : ids.fillRow(row, countIds(rows.rowCount()) - context.getRowNumber() + 1);
+        long generatedId =
+                ids == null ? 0 : ids.fillRow(row, expectedCount == 0 ? 0 : countIds(expectedCount) - recordCount + 1);
         RowUpdate update = plan.duplicateUpdate();
         boolean resolvesDuplicates = update != null || plan.duplicateHandling() == DuplicateHandling.REPLACE;
         while (true) {
-            Savepoint savepoint = resolvesDuplicates ? context.getTransaction().createSavepoint() : null;
-            KeyConflict conflict = writer.insertRow(row, context);
+            Savepoint savepoint = resolvesDuplicates || context.getStatement().keepsRowsAfterError()
+                    ? context.getTransaction().createSavepoint()
+                    : null;
+            KeyConflict conflict = tryInsert(row, savepoint);
             if (conflict == null) {
                 break;
             }
             if (ids != null && generatedId != 0) {
                 ids.checkGeneratedValue(conflict);
             }
-            if (savepoint == null) {
+            if (savepoint != null) {
+                context.getTransaction().rollbackTo(savepoint);
+            }
+            if (!resolvesDuplicates) {
                 throw conflict.createError(writer.getTable(), row, context.getStatement());
             }
-            context.getTransaction().rollbackTo(savepoint);
             StoredRow existing = writer.lockConflictingRow(conflict, context);
             if (update != null) {
-                updateDuplicate(update, existing, row, rows.origin());
+                updateDuplicate(update, existing, row);
                 return;
             }
             if (replaceDuplicate(conflict, existing, row)) {
@@ -134,6 +172,17 @@ final class InsertExecution {
         recordId(row);
         plan.triggers().fireTriggers(TriggerEvent.AFTER_INSERT, null, row, context);
         plan.returning().addRow(row, plan.frameSize(), context.getStatement(), sink);
+    }
+
+    private @Nullable KeyConflict tryInsert(@Nullable Object[] row, @Nullable Savepoint savepoint) {
+        try {
+            return writer.insertRow(row, context);
+        } catch (SqlException failure) {
+            if (savepoint != null) {
+                context.getTransaction().rollbackTo(savepoint);
+            }
+            throw failure;
+        }
     }
 
     /**
@@ -154,14 +203,13 @@ final class InsertExecution {
             return false;
         }
         if (!Arrays.deepEquals(existing.values(), row)) {
-            writer.updateRow(existing, row, context);
+            context.writeAtomically(() -> writer.updateRow(existing, row, context));
             deletedCount++;
         }
         return true;
     }
 
-    private void updateDuplicate(
-            RowUpdate update, StoredRow existing, @Nullable Object[] rejectedRow, RowOrigin origin) {
+    private void updateDuplicate(RowUpdate update, StoredRow existing, @Nullable Object[] rejectedRow) {
         context.startRow(
                 origin == RowOrigin.SINGLE_INSERT || plan.source() instanceof QuerySource
                         ? RowOrigin.NULL_REJECTING_UPDATE
@@ -170,6 +218,7 @@ final class InsertExecution {
         System.arraycopy(existing.values(), 0, frame, update.assignments().frameOffset(), rejectedRow.length);
         AttachedRow.INSERTED.attachTo(frame, rejectedRow);
         @Nullable Object[] newRow = update.evaluateRow(existing, frame, context);
+        boolean isAssigned = !RowUpdate.areRowsEqual(existing.values(), newRow);
         if (update.writeRow(existing, newRow, context)) {
             updatedCount++;
             recordId(newRow);
@@ -177,6 +226,10 @@ final class InsertExecution {
         } else {
             plan.returning().addRow(existing.values(), plan.frameSize(), context.getStatement(), sink);
             unchangedCount++;
+            if (isAssigned && RowUpdate.areRowsEqual(existing.values(), newRow)) {
+                revertedCount++;
+                recordId(newRow);
+            }
         }
     }
 
@@ -187,17 +240,17 @@ final class InsertExecution {
         }
     }
 
-    private String formatInformation(InsertSource.Rows rows) {
-        if (rows.origin() == RowOrigin.SINGLE_INSERT) {
+    private String formatInformation() {
+        if (origin == RowOrigin.SINGLE_INSERT) {
             return "";
         }
-        long skippedCount = rows.rowCount() - insertedCount - updatedCount;
+        long skippedCount = recordCount - insertedCount - updatedCount - revertedCount;
         long duplicateCount =
                 plan.duplicateHandling() == DuplicateHandling.IGNORE ? skippedCount : deletedCount + updatedCount;
-        String counts = rows.origin() == RowOrigin.FILE
+        String counts = origin == RowOrigin.FILE
                 ? "  Deleted: " + deletedCount + "  Skipped: " + skippedCount
                 : "  Duplicates: " + duplicateCount;
-        return "Records: " + rows.rowCount() + counts + "  Warnings: "
+        return "Records: " + recordCount + counts + "  Warnings: "
                 + context.getStatement().getWarningCount();
     }
 }

@@ -53,7 +53,10 @@ public record RowUpdate(
         if (triggers.hasTrigger(TriggerEvent.BEFORE_UPDATE)) {
             context.setDefersNullChecks(true);
             writer.getRules().prepareForTriggers(newRow, context);
-            triggers.fireTriggers(TriggerEvent.BEFORE_UPDATE, oldRow.values(), newRow, context);
+            String nullColumn = triggers.fireTriggers(TriggerEvent.BEFORE_UPDATE, oldRow.values(), newRow, context);
+            if (nullColumn != null) {
+                throw context.createAssignedNullError(nullColumn);
+            }
             writer.getRules().checkNullability(newRow, context);
             writer.getRules().restoreGeneratedValues(oldRow.values(), newRow);
         }
@@ -78,12 +81,12 @@ public record RowUpdate(
     private boolean storeRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context) {
         return context.tryWrite(() -> {
             writer.getRules().completeUpdatedRow(oldRow.values(), newRow, context);
-            writer.updateRow(oldRow, newRow, context);
+            context.writeAtomically(() -> writer.updateRow(oldRow, newRow, context));
         });
     }
 
     /** Strings are compared by their characters, but documents by value, so that 7 equals 7.0. */
-    private static boolean areRowsEqual(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+    static boolean areRowsEqual(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
         for (int position = 0; position < oldRow.length; position++) {
             if (!Objects.deepEquals(oldRow[position], newRow[position])
                     && !(oldRow[position] instanceof JsonValue oldDocument

@@ -18,7 +18,7 @@ public record EmbeddedStatement(
         /** The only row is assigned to the targets, as by SET, DECLARE and RETURN. */
         ASSIGNMENT,
         SELECT_INTO,
-        /** The only value is the index of a branch. */
+        /** The only value is the index of a branch. A target is the operand of CASE that the statement compares. */
         BRANCH,
         /** The only value is needed as text. */
         OPERAND,

@@ -10,6 +10,8 @@ public final class ObjectReferences {
     private final Set<TableName> insertedTables = new LinkedHashSet<>();
     private final Set<TableName> functions = new LinkedHashSet<>();
     private final Set<TableName> procedures = new LinkedHashSet<>();
+    private final Set<String> variables = new LinkedHashSet<>();
+    private final Set<String> assignedVariables = new LinkedHashSet<>();
     private boolean hasLockingRead;
     private boolean hasSkippingRead;
 
@@ -34,6 +36,16 @@ public final class ObjectReferences {
 
     public Set<TableName> getProcedures() {
         return procedures;
+    }
+
+    /** Returns the user variables that are read or assigned. */
+    public Set<String> getVariables() {
+        return variables;
+    }
+
+    /** Returns the user variables that are assigned, other than as arguments of a CALL. */
+    public Set<String> getAssignedVariables() {
+        return assignedVariables;
     }
 
     public boolean hasLockingRead() {

@@ -2,7 +2,7 @@ package io.blipdb.sql.parser.tree;
 
 import org.jspecify.annotations.Nullable;
 
-/** One slot of a stored program. {@code type} is null for those that have the type of a column or of the result. */
+/** One slot of a stored program. {@code type} is null for those that have the type of a column, of the result or of their value. */
 public record ProgramVariable(
         String name, Role role, @Nullable DataType type) {
     public enum Role {
@@ -10,6 +10,7 @@ public record ProgramVariable(
         OUT,
         INOUT,
         LOCAL,
+        CASE_OPERAND,
         RESULT,
         OLD,
         NEW

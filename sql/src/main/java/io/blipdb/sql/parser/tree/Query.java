@@ -18,7 +18,8 @@ public record Query(
         return new Query(
                 null,
                 new QueryBody.Select(
-                        false, false, false, 0, items, List.of(), null, List.of(), false, null, List.of(), List.of()),
+                        false, false, false, false, 0, items, List.of(), null, List.of(), false, null, List.of(),
+                        List.of()),
                 List.of(),
                 null);
     }

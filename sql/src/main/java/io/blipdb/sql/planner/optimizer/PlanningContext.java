@@ -18,6 +18,7 @@ import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.routine.ProgramUses;
 import io.blipdb.sql.routine.StoredFunctionCall;
 import io.blipdb.sql.type.CharacterSet;
 import java.util.List;
@@ -48,6 +49,11 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
         recordDescriptorRead(CatalogKeys.encodeRoutineKey(ProgramKind.FUNCTION, resolved));
         recordProgramUse(call.function());
         return call;
+    }
+
+    /** Only the context of a session keeps what is recorded in the result. */
+    default ProgramUses getProgramUses() {
+        return new ProgramUses();
     }
 
     /** Returns {@code character_set_database}. A plan that asks for it must not be cached. */

@@ -25,6 +25,7 @@ import io.blipdb.sql.planner.optimizer.MaterializedRelation;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.SetRelation;
 import io.blipdb.sql.planner.optimizer.SubqueryPlanner;
+import io.blipdb.sql.routine.ProgramUses;
 import io.blipdb.sql.type.SqlType;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -239,8 +240,17 @@ final class SubqueryBinder {
         requiresMaterialization = false;
         comparesAssignedVariable = false;
         QueryBinder queries = scope.getQueryBinder();
-        BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> queries.removeOrder(
-                queries.bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY)));
+        ProgramUses.Part part =
+                query.body() instanceof QueryBody.Select select && select.from().isEmpty()
+                        ? ProgramUses.Part.EVALUATION
+                        : ProgramUses.Part.SUBQUERY;
+        BlockScope.Tracked<Relation> bound = scope.getState()
+                .getContext()
+                .getProgramUses()
+                .bindPart(
+                        part,
+                        () -> scope.trackDependencies(() -> queries.removeOrder(queries.bindBody(
+                                query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY))));
         isBindingSemiJoin = false;
         if (bound.value() instanceof SetRelation union && union.isUnion()) {
             unions.put(query, union);
@@ -276,6 +286,7 @@ final class SubqueryBinder {
         QueryBody body = new QueryBody.Select(
                 false,
                 select.straightJoin(),
+                false,
                 false,
                 0,
                 CONSTANT_ITEM,

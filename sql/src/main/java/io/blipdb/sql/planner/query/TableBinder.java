@@ -38,6 +38,7 @@ import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
+import io.blipdb.sql.routine.ProgramUses;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -168,6 +169,7 @@ final class TableBinder {
         }
         Table table = catalog.getTable(name);
         context.recordTableUse(name, locking != null && locking.exclusive());
+        context.getProgramUses().recordTableRead(name);
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
         if (locking != null && !table.isTemporary()) {
@@ -232,8 +234,10 @@ final class TableBinder {
      */
     private Relation materializeIfUnrepeatable(Supplier<Relation> binding, int resultSlot, boolean isShared) {
         int precedingBlockCount = state.getBlockCount();
-        QueryBinder.Correlated<BlockScope.Tracked<Relation>> correlated =
-                scope.getQueryBinder().trackCorrelation(() -> scope.trackDependencies(binding));
+        QueryBinder.Correlated<BlockScope.Tracked<Relation>> correlated = context.getProgramUses()
+                .bindPart(
+                        ProgramUses.Part.DERIVED_TABLE,
+                        () -> scope.getQueryBinder().trackCorrelation(() -> scope.trackDependencies(binding)));
         BlockScope.Tracked<Relation> bound = correlated.value();
         Relation query = bound.value();
         boolean breaksTies = bound.dependencies() == Dependencies.NONE && query.dependsOnRowOrder();

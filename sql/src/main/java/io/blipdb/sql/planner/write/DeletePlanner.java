@@ -60,7 +60,16 @@ final class DeletePlanner {
                 action.get(),
                 delete.limit() == null ? RowLimit.UNLIMITED : QueryBinder.bindLimit(delete.limit(), context),
                 delete.ignore(),
-                returning);
+                returning,
+                new EvaluationOrders(
+                                context,
+                                targets.stream()
+                                        .map(target -> target.writer().getTable())
+                                        .toList(),
+                                true)
+                        .chooseForDelete(
+                                TargetTables.isJoin(delete.tables()),
+                                !delete.orderBy().isEmpty()));
     }
 
     private static CascadedRowAction chooseCascadedRowAction(

@@ -10,6 +10,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.write.AttachedRow;
+import io.blipdb.sql.executor.write.EvaluationOrder;
 import io.blipdb.sql.executor.write.QuerySource;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.expression.Expression;
@@ -174,7 +175,8 @@ final class DuplicateUpdateScope implements Scope {
                         .map(column -> isStreamed && !column.isColumnCopy()
                                 ? column.type().withoutDisplayFormat()
                                 : column.type())
-                        .toList());
+                        .toList(),
+                EvaluationOrder.VALUES_FIRST);
     }
 
     /** Returns the columns in {@code node} that the target table does not have. */

@@ -11,6 +11,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.Assignments;
 import io.blipdb.sql.executor.write.AutoIncrementColumn;
+import io.blipdb.sql.executor.write.EvaluationOrder;
 import io.blipdb.sql.executor.write.InsertSource;
 import io.blipdb.sql.executor.write.InsertStatement;
 import io.blipdb.sql.executor.write.ReturningClause;
@@ -36,9 +37,11 @@ import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.UpdatableView;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
+import io.blipdb.sql.routine.ProgramUses;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +102,16 @@ final class InsertPlanner {
         }
         deriveSelectedTypes(query, columns);
         scope.planQuery(query);
-        RowUpdate duplicateUpdate = planDuplicateUpdate(insert, scope);
-        return createStatement(scope.getSource(), columns, duplicateUpdate);
+        RowUpdate duplicateUpdate = context.getProgramUses()
+                .bindPart(ProgramUses.Part.WRITE, () -> Optional.ofNullable(planDuplicateUpdate(insert, scope)))
+                .orElse(null);
+        RowTriggers triggers = planTriggers();
+        EvaluationOrder order = new EvaluationOrders(
+                        context,
+                        List.of(table),
+                        duplicateUpdate != null || duplicateHandling == DuplicateHandling.REPLACE)
+                .chooseForInsert(query);
+        return createStatement(scope.getSource().withOrder(order), columns, duplicateUpdate, triggers);
     }
 
     private @Nullable RowUpdate planDuplicateUpdate(Insert insert, DuplicateUpdateScope scope) {
@@ -157,14 +168,26 @@ final class InsertPlanner {
 
     InsertStatement createStatement(
             InsertSource source, List<ColumnWriter> listedColumns, @Nullable RowUpdate duplicateUpdate) {
+        return createStatement(source, listedColumns, duplicateUpdate, planTriggers());
+    }
+
+    private RowTriggers planTriggers() {
+        return RowTriggers.planTriggers(
+                table,
+                duplicateHandling == DuplicateHandling.REPLACE ? List.of("INSERT", "DELETE") : List.of("INSERT"),
+                context);
+    }
+
+    private InsertStatement createStatement(
+            InsertSource source,
+            List<ColumnWriter> listedColumns,
+            @Nullable RowUpdate duplicateUpdate,
+            RowTriggers triggers) {
         if (duplicateHandling == DuplicateHandling.REPLACE) {
             planner.requirePrivilege(Privilege.DELETE, target);
         }
         UpdatableView view = target.getView();
-        RowTriggers triggers = RowTriggers.planTriggers(
-                table,
-                duplicateHandling == DuplicateHandling.REPLACE ? List.of("INSERT", "DELETE") : List.of("INSERT"),
-                context);
+
         return new InsertStatement(
                 writer,
                 triggers,

@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.write;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
@@ -10,6 +11,7 @@ import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.write.Assignments;
 import io.blipdb.sql.executor.write.AutoIncrementColumn;
 import io.blipdb.sql.executor.write.DeltaUpdateStatement;
+import io.blipdb.sql.executor.write.EvaluationOrder;
 import io.blipdb.sql.executor.write.RowUpdate;
 import io.blipdb.sql.executor.write.UpdateStatement;
 import io.blipdb.sql.executor.write.UpdateStatement.Target;
@@ -17,18 +19,18 @@ import io.blipdb.sql.executor.write.delta.DeltaDetector;
 import io.blipdb.sql.executor.write.delta.DeltaTemplate;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.TableWriter;
-import io.blipdb.sql.parser.tree.ExpressionNode;
-import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.TriggerEvent;
 import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
 import io.blipdb.sql.parser.tree.WriteStatement.Update;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.query.RowSourcePlanner;
+import io.blipdb.sql.routine.ProgramUses;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Plans UPDATE of one or several tables. */
 final class UpdatePlanner {
@@ -49,10 +51,14 @@ final class UpdatePlanner {
                     .computeIfAbsent(planner.resolveColumn(assignment.column()).table(), _ -> new ArrayList<>())
                     .add(assignment);
         }
+        ProgramUses uses = context.getProgramUses();
+        long viewCallCount = uses.countFunctionCalls();
         List<Target> targets = new ArrayList<>();
         assignmentsByTable.forEach(
                 (source, assignments) -> targets.add(planTarget(source, assignments, binder, context)));
         targets.stream().filter(Target::assignsPrimaryKey).forEach(target -> requireOnlyTargetOfTable(target, targets));
+        long assignedCallCount = uses.countFunctionCalls() - viewCallCount;
+        boolean assignmentsReadTarget = uses.countReads(targets.getFirst().getTable(), ProgramUses.Part.values()) > 1;
         PlannedRows rows = planner.plan(update.where(), update.orderBy(), update.limit());
         if (!joined
                 && update.where() != null
@@ -60,16 +66,13 @@ final class UpdatePlanner {
                 && selectsRowsFirst(update, targets.getFirst(), planner)) {
             rows = planner.materializeRows(rows);
         }
-        UpdateStatement statement = new UpdateStatement(
-                rows,
-                List.copyOf(targets),
-                joined,
-                update.ignore(),
-                !joined
-                        && context.usesPrograms()
-                        && update.assignments().stream()
-                                .noneMatch(assignment ->
-                                        ExpressionNodes.containsMatch(assignment.value(), UpdatePlanner::isSubquery)));
+        EvaluationOrder order = new EvaluationOrders(context, Lists.transform(targets, Target::getTable), true)
+                .chooseForUpdate(
+                        joined,
+                        assignmentsReadTarget,
+                        uses.countFunctionCalls() > assignedCallCount,
+                        () -> selectsRowsFirst(update, targets.getFirst(), planner));
+        UpdateStatement statement = new UpdateStatement(rows, List.copyOf(targets), joined, update.ignore(), order);
         return joined
                         || context.usesPrograms()
                         || planner.getTables().getFirst().getView() != null
@@ -82,20 +85,15 @@ final class UpdatePlanner {
      * variable can observe. It does so for ORDER BY, and if the statement changes the index that it reads.
      */
     private static boolean selectsRowsFirst(Update update, Target target, RowSourcePlanner planner) {
+        Predicate<Index> isChanged =
+                index -> target.assignsKey(index) || target.update().triggers().mayAssignKey(index);
         return !update.orderBy().isEmpty()
-                || target.assignsPrimaryKey()
+                || isChanged.test(target.getTable().getPrimaryIndex())
                 || target.getTable().getIndexes().stream()
                         .filter(index ->
                                 planner.restrictsIndex(planner.getTables().getFirst(), index))
                         .limit(1)
-                        .anyMatch(target::assignsKey);
-    }
-
-    private static boolean isSubquery(ExpressionNode node) {
-        return node instanceof ExpressionNode.ScalarSubquery
-                || node instanceof ExpressionNode.Exists
-                || node instanceof ExpressionNode.InSubquery
-                || node instanceof ExpressionNode.QuantifiedComparison;
+                        .anyMatch(isChanged);
     }
 
     /** Rows are found again by primary key, so another alias would miss those whose key {@code target} changes. */

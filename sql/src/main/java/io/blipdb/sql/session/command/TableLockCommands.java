@@ -20,7 +20,6 @@ import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.ddl.CatalogPropagation;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SessionStatement.TableLock;
@@ -109,7 +108,7 @@ final class TableLockCommands {
     private static List<TableUse> listRelatedUses(Table table, Catalog catalog) {
         List<TableUse> uses = new ArrayList<>();
         for (ResolvedForeignKey key : catalog.getIncomingForeignKeys(table)) {
-            uses.add(new TableUse(key.child().table().getQualifiedName(), TableWriters.hasCascade(key), true));
+            uses.add(new TableUse(key.child().table().getQualifiedName(), key.hasCascade(), true));
         }
         for (ResolvedForeignKey key : catalog.getOutgoingForeignKeys(table)) {
             if (key.parent() != null) {

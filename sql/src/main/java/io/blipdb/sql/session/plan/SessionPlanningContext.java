@@ -22,6 +22,7 @@ import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.routine.CompiledProgram;
 import io.blipdb.sql.routine.ProgramEffects;
+import io.blipdb.sql.routine.ProgramUses;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -54,6 +55,8 @@ final class SessionPlanningContext implements PlanningContext {
     private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
     private final Map<String, SqlType> assignedTypesByVariable = new HashMap<>();
+
+    private final ProgramUses programUses = new ProgramUses();
 
     private boolean hasLockingRead;
     private boolean hasSkippingRead;
@@ -112,7 +115,13 @@ final class SessionPlanningContext implements PlanningContext {
             programEffects = new ProgramEffects(getCatalog());
         }
         programEffects.addProgram(program);
+        programUses.recordProgram(program);
         usesOnlyBaseTables = false;
+    }
+
+    @Override
+    public ProgramUses getProgramUses() {
+        return programUses;
     }
 
     @Override
@@ -234,6 +243,7 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public SqlType getUserVariableType(String name) {
+        programUses.recordVariable(name, false);
         dependsOnVariables = true;
         SqlType type = request.state().getUserVariables().getValue(name).type();
         return type.kind() == TypeKind.NULL
@@ -244,6 +254,7 @@ final class SessionPlanningContext implements PlanningContext {
     /** As in MySQL, a new variable is a string in the collation of the first value that the statement assigns. */
     @Override
     public void recordAssignment(String name, SqlType type) {
+        programUses.recordVariable(name, true);
         assignedTypesByVariable.putIfAbsent(
                 name.toLowerCase(Locale.ROOT), type.family() == TypeFamily.STRING ? type : SqlType.LONGBLOB);
     }

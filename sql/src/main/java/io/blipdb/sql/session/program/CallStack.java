@@ -44,6 +44,15 @@ public final class CallStack {
         return frames.size() == 1 && getTop().getInterpreter().isFinished();
     }
 
+    public boolean hasHandler() {
+        for (Frame frame : frames) {
+            if (frame.getProgram().getBody().program().hasHandler()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public long getSizeBytes() {
         return frames.stream().mapToLong(Frame::getSizeBytes).sum();
     }

@@ -42,10 +42,6 @@ final class ChildAction {
         this.writers = writers;
     }
 
-    static boolean writesChildren(Action action) {
-        return action == Action.CASCADE || action == Action.SET_NULL;
-    }
-
     /**
      * Returns the child's key columns and the generated columns that depend on them. As in InnoDB, the other generated
      * columns keep the values that they got under the time zone of their writer.
@@ -83,7 +79,7 @@ final class ChildAction {
                 .scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.EXISTENCE, LockMode.SHARED)) {
             while (cursor.next()) {
                 context.getStatement().countKeyedRow();
-                if (!writesChildren(action)) {
+                if (!action.writesChildren()) {
                     throw createError();
                 }
                 StoredRow row = getChildWriter()

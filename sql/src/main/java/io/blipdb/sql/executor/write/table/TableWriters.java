@@ -33,7 +33,7 @@ public final class TableWriters {
                 }
                 reachable.writers.put(table.getQualifiedName(), new TableWriter(table, context, reachable));
                 context.getCatalog().getIncomingForeignKeys(table).stream()
-                        .filter(TableWriters::hasCascade)
+                        .filter(ResolvedForeignKey::hasCascade)
                         .forEach(key -> {
                             reachable.cascadeTargets.add(key.child().table());
                             pendingTables.add(key.child().table());
@@ -41,12 +41,6 @@ public final class TableWriters {
             }
         }
         return reachable.getWriter(target);
-    }
-
-    /** Returns whether a write of the parent of {@code key} can write its child. */
-    public static boolean hasCascade(ResolvedForeignKey key) {
-        return ChildAction.writesChildren(key.definition().onDelete())
-                || ChildAction.writesChildren(key.definition().onUpdate());
     }
 
     boolean isCascadeTarget(Table table) {

@@ -94,6 +94,43 @@ public final class WriteContext {
         }
     }
 
+    /** Runs {@code write}, which changes one row and fires no trigger. If it fails while the earlier rows remain, it is undone. */
+    public void writeAtomically(Runnable write) {
+        if (!statement.keepsRowsAfterError()) {
+            write.run();
+            return;
+        }
+        Savepoint savepoint = getTransaction().createSavepoint();
+        try {
+            write.run();
+        } catch (SqlException failure) {
+            getTransaction().rollbackTo(savepoint);
+            throw failure;
+        }
+    }
+
+    /** Runs {@code completion} after {@code action}, and also after its error if the earlier rows then remain. */
+    public void runAndComplete(Runnable action, Runnable completion) {
+        try {
+            action.run();
+        } catch (SqlException failure) {
+            if (statement.keepsRowsAfterError() && !failure.isTransient()) {
+                completion.run();
+            }
+            throw failure;
+        }
+        completion.run();
+    }
+
+    /** Returns the error for a NOT NULL column to which a trigger has assigned NULL. It does not depend on the SQL mode. */
+    public SqlException createAssignedNullError(String columnName) {
+        // With IGNORE, MySQL drops the remaining rows without a warning.
+        return ignore
+                ? SqlException.unsupported("IGNORE with a trigger that assigns NULL to the NOT NULL column "
+                        + columnName + ", except in an INSERT of one row or of a query")
+                : new SqlException(ErrorCode.BAD_NULL_ERROR, columnName);
+    }
+
     boolean isInserting() {
         return origin != RowOrigin.UPDATE && origin != RowOrigin.NULL_REJECTING_UPDATE;
     }
