@@ -212,10 +212,13 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     private void relayFrame(RelayTree tree, ByteBuffer frame) {
+        byte[] body = null;
         for (RelayTree.Hop hop : tree.hops()) {
             if (hop.senderId() == localId) {
-                byte[] body = new byte[frame.remaining()];
-                frame.get(frame.position(), body);
+                if (body == null) {
+                    body = new byte[frame.remaining()];
+                    frame.get(frame.position(), body);
+                }
                 links.send(hop.receiverId(), tree.trafficClass(), tree.encodeHeader(), body);
             }
         }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ProtocolLoopTest {
@@ -46,6 +48,20 @@ class ProtocolLoopTest {
     void largestFrameArrivesIntactEvenIfOnlyTheHigherIdKnowsAnAddress() throws Exception {
         byte[] frame = new byte[Transport.MAX_FRAME_BYTES];
         new Random(1).nextBytes(frame);
+
+        first.sendUntilReceived(second, BULK, frame);
+
+        assertThat(second.frames).allSatisfy(received -> assertThat(received).isEqualTo(frame));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2047, 2048, 100_000, 512 << 10, (512 << 10) + 1})
+    void compressibleFrameArrivesIntact(int sizeBytes) throws Exception {
+        byte[] frame = new byte[sizeBytes];
+        var random = new Random(1);
+        for (int index = 0; index < sizeBytes; index += 16) {
+            frame[index] = (byte) random.nextInt();
+        }
 
         first.sendUntilReceived(second, BULK, frame);
 

@@ -103,10 +103,26 @@ final class Connection {
     }
 
     void send(byte[] header, byte[] body) {
-        if (!channel.isWritable()) {
-            return;
+        if (channel.isWritable()) {
+            int packetBytes = header.length + body.length;
+            reserveBuffer(packetBytes).writeInt(packetBytes).writeBytes(header).writeBytes(body);
         }
-        int packetBytes = header.length + body.length;
+    }
+
+    /** Sends the {@code block} that {@link PacketCompression} has made of a body of {@code bodyBytes}. */
+    void sendCompressed(byte[] header, byte[] block, int bodyBytes) {
+        if (channel.isWritable()) {
+            int packetBytes = PacketCompression.OVERHEAD_BYTES + header.length + block.length;
+            reserveBuffer(packetBytes)
+                    .writeInt(packetBytes | PacketCompression.LENGTH_FLAG)
+                    .writeInt(bodyBytes)
+                    .writeByte(header.length)
+                    .writeBytes(header)
+                    .writeBytes(block);
+        }
+    }
+
+    private ByteBuf reserveBuffer(int packetBytes) {
         if (buffer == null || buffer.writableBytes() < Integer.BYTES + packetBytes) {
             if (buffer != null) {
                 channel.write(buffer, channel.voidPromise());
@@ -114,7 +130,7 @@ final class Connection {
             buffer = channel.alloc().directBuffer(Math.max(MIN_BUFFER_BYTES, Integer.BYTES + packetBytes));
         }
         unflushedBytes += packetBytes;
-        buffer.writeInt(packetBytes).writeBytes(header).writeBytes(body);
+        return buffer;
     }
 
     void flush(long nowNanos) {

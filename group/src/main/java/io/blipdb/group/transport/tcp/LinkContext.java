@@ -21,6 +21,7 @@ record LinkContext(
         PeerTls tls,
         Bootstrap bootstrap,
         RepairSocket repairSocket,
+        PacketCompression compression,
         Executor resolver,
         LinkListener listener,
         ObjIntConsumer<String> unlistedPeerListener,

@@ -59,7 +59,8 @@ final class PacketDecoder extends ByteToMessageDecoder {
             session.link().recordReceipt(session.connection());
         }
         while (input.readableBytes() >= Integer.BYTES) {
-            int length = input.getInt(input.readerIndex());
+            int prefix = input.getInt(input.readerIndex());
+            int length = session == null ? prefix : prefix & ~PacketCompression.LENGTH_FLAG;
             if (length < 0 || length > (session == null ? Handshake.MAX_BYTES : MAX_PACKET_BYTES)) {
                 throw new MalformedPacketException("invalid packet length " + length);
             }
@@ -68,7 +69,7 @@ final class PacketDecoder extends ByteToMessageDecoder {
             }
             ByteBuffer packet = input.nioBuffer(input.readerIndex() + Integer.BYTES, length);
             input.skipBytes(Integer.BYTES + length);
-            handlePacket(context.channel(), packet);
+            handlePacket(context.channel(), packet, length != prefix);
         }
     }
 
@@ -97,9 +98,9 @@ final class PacketDecoder extends ByteToMessageDecoder {
                 : detail;
     }
 
-    private void handlePacket(Channel channel, ByteBuffer packet) throws IOException {
+    private void handlePacket(Channel channel, ByteBuffer packet, boolean isCompressed) throws IOException {
         if (session != null) {
-            session.link().deliverPacket(packet);
+            session.link().deliverPacket(packet, isCompressed);
         } else {
             Handshake handshake = Handshake.decode(packet);
             PeerLink link = linkFinder.apply(handshake);

@@ -1,5 +1,6 @@
 package io.blipdb.group.transport.tcp;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.repair.RepairHandler;
@@ -63,8 +64,17 @@ final class PeerLink {
     }
 
     void send(byte[] header, byte[] body) {
-        if (!connections.isEmpty()) {
-            connections.getLast().send(header, body);
+        if (connections.isEmpty()) {
+            return;
+        }
+        Connection connection = connections.getLast();
+        byte[] block = connection.getRemoteVersions().newest() >= VersionRange.VERSION_5
+                ? context.compression().compressBody(body)
+                : null;
+        if (block == null) {
+            connection.send(header, body);
+        } else {
+            connection.sendCompressed(header, block, body.length);
         }
     }
 
@@ -91,8 +101,8 @@ final class PeerLink {
         context.listener().onBytesReceived(neighborId, trafficClass);
     }
 
-    void deliverPacket(ByteBuffer packet) {
-        context.listener().onPacket(neighborId, trafficClass, packet);
+    void deliverPacket(ByteBuffer packet, boolean isCompressed) {
+        context.listener().onPacket(neighborId, trafficClass, isCompressed ? context.compression().decompressPacket(packet) : packet);
     }
 
     void onTick(long nowNanos, int idleTickCount) {

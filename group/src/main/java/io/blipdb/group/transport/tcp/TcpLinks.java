@@ -58,6 +58,7 @@ public final class TcpLinks implements Links {
                 tls,
                 bootstrap,
                 repairSocket,
+                new PacketCompression(),
                 RESOLVER,
                 listener,
                 transferLinks::addUnlistedPeer,
