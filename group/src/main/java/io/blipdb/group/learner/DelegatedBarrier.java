@@ -58,6 +58,7 @@ final class DelegatedBarrier {
 
     void flushOutput() {
         if (!waiting.isEmpty() && rounds.size() < MAX_UNANSWERED_ROUND_COUNT) {
+            waiting.forEach(BarrierCallback::onRoundStarting);
             rounds.add(new Round(++lastRoundId, waiting));
             waiting = new ArrayList<>();
             resendTimer.expire();

@@ -20,12 +20,15 @@ import java.util.List;
  * flight.
  */
 public final class ReadBarrier {
-    /** While this many rounds await replies, new requests accumulate for the next one. */
-    private static final int MAX_UNANSWERED_ROUND_COUNT = 2;
+    /** While this many rounds await replies, a further one starts only once a tick, or once a paced iteration. */
+    private static final int MAX_IMMEDIATE_ROUND_COUNT = 2;
+
+    private static final int MAX_UNANSWERED_ROUND_COUNT = 64;
 
     private static final LogPosition NO_TARGET = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
-    private record Round(long id, Membership membership, List<BarrierCallback> callbacks) {}
+    /** {@code localDurable} is the local reply, which the {@link Peer} replaces by that to a later round. */
+    private record Round(long id, Membership membership, LogPosition localDurable, List<BarrierCallback> callbacks) {}
 
     private record AnsweredRound(Round round, LogPosition target) {}
 
@@ -38,6 +41,8 @@ public final class ReadBarrier {
     private List<BarrierCallback> waiting = new ArrayList<>();
     /** Starts at a random value, so that a reply to an earlier process matches no round. */
     private long lastRoundId;
+
+    private long lastRoundNanos;
 
     public ReadBarrier(NodeContext context) {
         this.context = context;
@@ -74,12 +79,17 @@ public final class ReadBarrier {
         requests.onPathChanged();
     }
 
-    public void advanceState() {
+    /** {@code isPaced} says that the event loop limits its iterations, each of which then sends to every peer anyway. */
+    public void advanceState(boolean isPaced) {
         completeRounds();
         long previousRoundId = lastRoundId;
-        while (!waiting.isEmpty() && unansweredRounds.size() < MAX_UNANSWERED_ROUND_COUNT) {
-            unansweredRounds.add(new Round(++lastRoundId, replica.getMembership(), takeWaiting()));
-            peers.getLocal().recordBarrierReply(createReply(lastRoundId));
+        while (!waiting.isEmpty() && mayStartRound(isPaced)) {
+            lastRoundNanos = context.clock().getNowNanos();
+            List<BarrierCallback> callbacks = takeWaiting();
+            callbacks.forEach(BarrierCallback::onRoundStarting);
+            Message.BarrierReply localReply = createReply(++lastRoundId);
+            unansweredRounds.add(new Round(lastRoundId, replica.getMembership(), localReply.durable(), callbacks));
+            peers.getLocal().recordBarrierReply(localReply);
             completeRounds();
         }
         if (!unansweredRounds.isEmpty() && lastRoundId != previousRoundId) {
@@ -87,6 +97,12 @@ public final class ReadBarrier {
         } else if (!unansweredRounds.isEmpty()) {
             requests.repeatRequest(lastRoundId);
         }
+    }
+
+    /** One reply answers all earlier rounds, so a peer that has stalled delays each request only once. */
+    private boolean mayStartRound(boolean isPaced) {
+        boolean isDue = isPaced || context.clock().getNowNanos() > lastRoundNanos;
+        return unansweredRounds.size() < (isDue ? MAX_UNANSWERED_ROUND_COUNT : MAX_IMMEDIATE_ROUND_COUNT);
     }
 
     private void completeRounds() {
@@ -136,11 +152,15 @@ public final class ReadBarrier {
     }
 
     private LogPosition chooseTarget(Round round, Peer candidate, LogPosition knownTarget) {
-        LogPosition position = candidate.getBarrierReply().durable();
+        LogPosition position = getRepliedPosition(round, candidate);
         boolean isBetter = knownTarget.isAfter(position)
                 && peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id()
-                        && !peer.getBarrierReply().durable().isAfter(position));
+                        && !getRepliedPosition(round, peer).isAfter(position));
         return isBetter ? position : knownTarget;
+    }
+
+    private static LogPosition getRepliedPosition(Round round, Peer peer) {
+        return peer.isLocal() ? round.localDurable() : peer.getBarrierReply().durable();
     }
 
     private Message.BarrierReply createReply(long roundId) {

@@ -148,7 +148,7 @@ final class ProtocolCore implements GroupCore {
             components.election.advanceState();
         }
         components.commitTracker.advanceState();
-        components.barrier.advanceState();
+        components.barrier.advanceState(getBatchingIntervalNanos() > 0);
         components.deliverer.deliverCommitted();
         heartbeats.flushOutput();
         components.outbox.flushOutput();

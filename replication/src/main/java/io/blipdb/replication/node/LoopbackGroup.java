@@ -47,6 +47,7 @@ final class LoopbackGroup implements Group {
 
     @Override
     public void requestBarrier(BarrierCallback callback) {
+        callback.onRoundStarting();
         callback.onBarrier(lastSeqno.get());
     }
 

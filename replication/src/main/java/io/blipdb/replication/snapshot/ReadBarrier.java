@@ -1,5 +1,7 @@
 package io.blipdb.replication.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.replication.metrics.Stage;
 import io.blipdb.replication.metrics.StageTimers;
@@ -11,21 +13,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until the local store holds every commit that any node has acknowledged. Requests that arrive while rounds are
- * in flight share the next one, which starts from the group's own callback and so costs no thread wake-up.
+ * Waits until the local store holds every commit that any node has acknowledged. One round at a time is requested, and every
+ * read joins it until the group starts it, so the group alone decides how many are in flight.
  */
 public final class ReadBarrier {
-    private static final int MAX_ROUNDS_IN_FLIGHT = 2;
-
     private final Consumer<BarrierCallback> roundRequester;
     private final AppliedState appliedState;
     private final StageTimers stages;
 
-    /** About one waiter for each executor. The list is never modified, and is replaced before its round is requested. */
+    /** About one waiter for each executor. The list is never modified, and is replaced before its round starts. */
     private volatile List<Waiter> queuedWaiters = List.of();
-
-    private long firstQueuedNanos;
-    private int roundsInFlight;
 
     public ReadBarrier(Consumer<BarrierCallback> roundRequester, AppliedState appliedState, StageTimers stages) {
         this.roundRequester = roundRequester;
@@ -42,43 +39,36 @@ public final class ReadBarrier {
             }
         }
         var waiter = new Waiter(executor);
-        synchronized (this) {
-            if (queuedWaiters.isEmpty()) {
-                firstQueuedNanos = stages.getTimeNanos();
-            }
-            Waiter[] extended = queuedWaiters.toArray(new Waiter[queuedWaiters.size() + 1]);
-            extended[extended.length - 1] = waiter;
-            queuedWaiters = Arrays.asList(extended);
-            if (roundsInFlight == MAX_ROUNDS_IN_FLIGHT) {
-                return waiter.future();
-            }
-            roundsInFlight++;
+        if (addWaiter(waiter) == 1) {
+            roundRequester.accept(new Round());
         }
-        startNextRound();
         return waiter.future();
     }
 
-    /** Uses the caller's slot in {@code roundsInFlight} for the queued waiters, or frees it. */
-    private void startNextRound() {
-        Round round;
-        synchronized (this) {
-            if (queuedWaiters.isEmpty()) {
-                roundsInFlight--;
-                return;
-            }
-            round = new Round(queuedWaiters, stages.finishStage(Stage.BARRIER_QUEUE, firstQueuedNanos));
-            queuedWaiters = List.of();
-        }
-        roundRequester.accept(round);
+    /** Returns the number of queued waiters. */
+    private synchronized int addWaiter(Waiter waiter) {
+        Waiter[] extended = queuedWaiters.toArray(new Waiter[queuedWaiters.size() + 1]);
+        extended[extended.length - 1] = waiter;
+        queuedWaiters = Arrays.asList(extended);
+        return extended.length;
+    }
+
+    private synchronized List<Waiter> takeWaiters() {
+        List<Waiter> taken = queuedWaiters;
+        queuedWaiters = List.of();
+        return taken;
     }
 
     private final class Round implements BarrierCallback {
-        private final List<Waiter> waiters;
-        private long stageStartNanos;
+        private @Nullable List<Waiter> waiters;
+        private long stageStartNanos = stages.getTimeNanos();
 
-        Round(List<Waiter> waiters, long startNanos) {
-            this.waiters = waiters;
-            this.stageStartNanos = startNanos;
+        @Override
+        public void onRoundStarting() {
+            if (waiters == null) {
+                waiters = takeWaiters();
+                finishStage(Stage.BARRIER_QUEUE);
+            }
         }
 
         @Override
@@ -90,17 +80,20 @@ public final class ReadBarrier {
         public void onBarrier(long seqno) {
             finishStage(Stage.BARRIER_COMMIT);
             try (var completions = new CompletionBatch(stages)) {
-                appliedState.awaitSeqno(seqno, waiters, () -> finishStage(Stage.BARRIER_APPLY), completions);
-                startNextRound();
+                appliedState.awaitSeqno(seqno, getWaiters(), () -> finishStage(Stage.BARRIER_APPLY), completions);
             }
         }
 
         @Override
         public void onNonPrimary() {
+            onRoundStarting();
             try (var completions = new CompletionBatch()) {
-                completions.addCompletions(waiters, AppliedState.createNotPrimaryException());
-                startNextRound();
+                completions.addCompletions(getWaiters(), AppliedState.createNotPrimaryException());
             }
+        }
+
+        private List<Waiter> getWaiters() {
+            return requireNonNull(waiters, "the round has not started");
         }
 
         private void finishStage(Stage stage) {

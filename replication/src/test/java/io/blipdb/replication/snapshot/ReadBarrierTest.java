@@ -29,38 +29,43 @@ class ReadBarrierTest {
     private final ReadBarrier barrier = new ReadBarrier(requestedRounds::add, state, counters.getStages());
 
     @Test
-    void readsShareARoundOnlyUntilItIsRequested() {
+    void readsShareARoundOnlyUntilItStarts() {
         CompletableFuture<?> first = barrier.awaitBarrier(executor);
-        CompletableFuture<?> second = barrier.awaitBarrier(executor);
-        CompletableFuture<?> queued = barrier.awaitBarrier(executor);
-        CompletableFuture<?> alsoQueued = barrier.awaitBarrier(executor);
+        CompletableFuture<?> second = barrier.awaitBarrier(Runnable::run);
+        BarrierCallback round = requestedRounds.remove();
+        assertThat(requestedRounds).isEmpty();
 
-        requestedRounds.remove().onBarrier(0);
+        round.onRoundStarting();
         CompletableFuture<?> late = barrier.awaitBarrier(executor);
-        assertThat(first).isCompleted();
-        assertThat(second).isNotDone();
-
-        requestedRounds.remove().onBarrier(0);
-        assertThat(queued).isNotDone();
-
-        requestedRounds.remove().onBarrier(0);
-        assertThat(CompletableFuture.allOf(second, queued, alsoQueued)).isCompleted();
+        // A change of membership repeats the round.
+        round.onRoundStarting();
+        round.onBarrier(0);
+        assertThat(CompletableFuture.allOf(first, second)).isCompleted();
         assertThat(late).isNotDone();
 
+        requestedRounds.element().onRoundStarting();
         requestedRounds.remove().onBarrier(0);
         assertThat(late).isCompleted();
         assertThat(requestedRounds).isEmpty();
     }
 
     @Test
+    void roundThatFailsBeforeItStartsFailsItsReadsAndNoLaterOne() {
+        CompletableFuture<?> read = barrier.awaitBarrier(executor);
+
+        requestedRounds.remove().onNonPrimary();
+
+        assertThat(read).isCompletedExceptionally();
+        assertThat(barrier.awaitBarrier(executor)).isNotDone();
+        assertThat(requestedRounds).hasSize(1);
+    }
+
+    @Test
     void eachWaitOfAReadIsChargedToItsStage() {
-        var _ = barrier.awaitBarrier(executor);
-        var _ = barrier.awaitBarrier(executor);
         Queue<Runnable> tasks = new ArrayDeque<>();
         CompletableFuture<?> read = barrier.awaitBarrier(tasks::add);
         nowMicros += 1;
-        requestedRounds.remove().onNonPrimary();
-        requestedRounds.remove().onNonPrimary();
+        requestedRounds.element().onRoundStarting();
         nowMicros += 20;
         requestedRounds.element().onQuorumReplied();
         nowMicros += 300;
@@ -74,7 +79,7 @@ class ReadBarrierTest {
 
         assertThat(read).isCompleted();
         assertThat(counters.toMap())
-                .containsEntry("stage_barrier_queue_count", 3L)
+                .containsEntry("stage_barrier_queue_count", 1L)
                 .containsEntry("stage_barrier_queue_micros", 1L)
                 .containsEntry("stage_barrier_round_micros", 20L)
                 .containsEntry("stage_barrier_commit_micros", 300L)

@@ -167,6 +167,7 @@ public final class FakeGroup implements Group {
     @Override
     public void requestBarrier(BarrierCallback callback) {
         barrierCount++;
+        callback.onRoundStarting();
         network.execute(() -> callback.onBarrier(shared.log.size()));
     }
 

@@ -70,6 +70,7 @@ class BrokenVariantTest {
                 return new ForwardingGroup(group) {
                     @Override
                     public void requestBarrier(BarrierCallback callback) {
+                        callback.onRoundStarting();
                         callback.onBarrier(0);
                     }
                 };
