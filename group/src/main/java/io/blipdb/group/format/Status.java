@@ -64,7 +64,7 @@ public record Status(
     static Status readFrom(ByteBuffer source) {
         return new Status(
                 Buffers.readEnum(source, Role.values()),
-                source.get(),
+                Byte.toUnsignedInt(source.get()),
                 Buffers.readBoolean(source),
                 Buffers.readBoolean(source),
                 source.getLong(),

@@ -14,14 +14,20 @@ public final class Fitness {
     static final int CAUGHT_UP = 16;
     static final int STAYING = 32;
     static final int VOTING = 64;
+
+    /** Its thread has lately stalled for a noticeable share of the time. Earlier releases would read it as a sign. */
+    static final int STALLING = 128;
+
     private static final int SENDER_REQUIREMENTS = HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
     private Fitness() {}
 
-    /** A more important property has a higher bit, except that {@link #STEADY} only breaks ties. */
+    /** A more important property has a higher bit, except that {@link #STEADY} and {@link #STALLING} only break ties. */
     static int computeScore(int fitness) {
-        return 2 * (fitness & ~STEADY) + ((fitness & STEADY) == 0 ? 0 : 1);
+        return 4 * (fitness & ~(STEADY | STALLING))
+                + ((fitness & STEADY) == 0 ? 0 : 2)
+                + ((fitness & STALLING) == 0 ? 1 : 0);
     }
 
     public static boolean isReliableSender(int fitness) {
@@ -47,9 +53,14 @@ public final class Fitness {
     /**
      * Returns whether a working sequencer should resign in favor of a member with {@code successorFitness}. Health that
      * is not steady is no advantage: in an overloaded cluster, the successor would soon be starved too.
+     *
+     * @param isSequencerSlow replaces its {@link #STALLING} bit, with a higher threshold, so that the gain is clear
      */
-    static boolean justifiesResignation(int sequencerFitness, int successorFitness) {
-        int comparedFitness = sequencerFitness | STEADY | ((successorFitness & STEADY) == 0 ? HEALTHY : 0);
+    static boolean justifiesResignation(int sequencerFitness, boolean isSequencerSlow, int successorFitness) {
+        int comparedFitness = (sequencerFitness & ~STALLING)
+                | (isSequencerSlow ? STALLING : 0)
+                | STEADY
+                | ((successorFitness & STEADY) == 0 ? HEALTHY : 0);
         return (successorFitness & SUCCESSOR_REQUIREMENTS) == SUCCESSOR_REQUIREMENTS
                 && computeScore(successorFitness) > computeScore(comparedFitness);
     }

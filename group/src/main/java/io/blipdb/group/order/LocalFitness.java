@@ -2,6 +2,7 @@ package io.blipdb.group.order;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.ProtocolClock;
@@ -11,11 +12,27 @@ public final class LocalFitness {
     /** Impairments come in series, and a member that has just caught up still has its own clients' backlog. */
     private static final long STEADY_NANOS = SECONDS.toNanos(5);
 
+    private static final double STALLING_SHARE = 0.1;
+
+    /** The sequencer's stalls then delay a commit by more than a handover does once. */
+    private static final double SLOW_SHARE = 0.3;
+
     private final NodeContext context;
+    private long stallingNanos = ProtocolClock.NEVER;
     private long impairedNanos = ProtocolClock.NEVER;
 
     public LocalFitness(NodeContext context) {
         this.context = context;
+    }
+
+    /** Returns whether this member stalls so often that it should not be the sequencer. */
+    static boolean isSlow(NodeContext context) {
+        return exceedsStallShare(context, SLOW_SHARE);
+    }
+
+    private static boolean exceedsStallShare(NodeContext context, double limit) {
+        return context.clock().getStallShare() > limit
+                && context.replica().getMembership().clusterVersion() >= VersionRange.VERSION_5;
     }
 
     public int computeFitness(boolean primary, boolean caughtUp, boolean leaving) {
@@ -28,12 +45,16 @@ public final class LocalFitness {
         if (!healthy || !caughtUp) {
             impairedNanos = clock.getNowNanos();
         }
+        if (exceedsStallShare(context, STALLING_SHARE)) {
+            stallingNanos = clock.getNowNanos();
+        }
         boolean steady = primary && clock.hasElapsed(impairedNanos, STEADY_NANOS);
         boolean wellConnected = 2 * (context.messenger().countDirectLinks() + 1)
                 > membership.members().size();
         return (context.messenger().isCentral() ? Fitness.CENTRAL : 0)
                 | (wellConnected ? Fitness.WELL_CONNECTED : 0)
                 | (steady ? Fitness.STEADY : 0)
+                | (clock.hasElapsed(stallingNanos, STEADY_NANOS) ? 0 : Fitness.STALLING)
                 | (healthy ? Fitness.HEALTHY : 0)
                 | (caughtUp ? Fitness.CAUGHT_UP : 0)
                 | (!leaving && membership.isConfigured(context.config().localId()) ? Fitness.STAYING : 0)

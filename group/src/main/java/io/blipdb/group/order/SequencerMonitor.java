@@ -115,7 +115,10 @@ public final class SequencerMonitor {
         boolean hasSuccessor = false;
         for (Peer peer : peers.getRemotes()) {
             hasSuccessor |= peer.isHeard()
-                    && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
+                    && Fitness.justifiesResignation(
+                            fitness,
+                            LocalFitness.isSlow(context),
+                            peer.getStatus().fitness());
         }
         return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
     }

@@ -11,7 +11,11 @@ public final class ProtocolClock {
     /** Pauses are forgiven at this fraction of the running time. */
     private static final int PAUSE_DECAY_DIVISOR = 4;
 
+    /** The time constant of {@link #getStallShare}. */
+    private static final double STALL_MEMORY_NANOS = 2e9;
+
     private final long maxStepNanos;
+    private final long minStallNanos;
     private final long starvationNanos;
     private final long timestampBase;
     private long lastTickNanos;
@@ -19,12 +23,14 @@ public final class ProtocolClock {
     private long nowNanos;
     private long lastPauseNanos = NEVER;
     private long recentPauseNanos;
+    private double stallShare;
 
     /**
      * {@code timestampBase} is random, so that an echo meant for an earlier process is not mistaken for a recent one.
      */
     public ProtocolClock(Timeouts timeouts, long timestampBase) {
         this.maxStepNanos = 2 * timeouts.heartbeatNanos();
+        this.minStallNanos = timeouts.heartbeatNanos() / 2;
         this.starvationNanos = 2 * timeouts.handoverNanos();
         this.timestampBase = timestampBase;
     }
@@ -34,7 +40,10 @@ public final class ProtocolClock {
         long elapsedNanos = ticked ? Math.max(0, tickNanos - lastTickNanos) : 0;
         ticked = true;
         lastTickNanos = tickNanos;
-        nowNanos += Math.min(elapsedNanos, maxStepNanos);
+        long stepNanos = Math.min(elapsedNanos, maxStepNanos);
+        nowNanos += stepNanos;
+        stallShare +=
+                ((elapsedNanos > minStallNanos ? 1 : 0) - stallShare) * Math.min(1, stepNanos / STALL_MEMORY_NANOS);
         if (elapsedNanos <= maxStepNanos) {
             recentPauseNanos = Math.max(0, recentPauseNanos - elapsedNanos / PAUSE_DECAY_DIVISOR);
             return 0;
@@ -59,6 +68,11 @@ public final class ProtocolClock {
     /** Returns whether pauses have recently taken a large share of the time. */
     public boolean isStarved() {
         return recentPauseNanos > starvationNanos;
+    }
+
+    /** Returns the share of the recent running time in which a tick was late by half a heartbeat. */
+    public double getStallShare() {
+        return stallShare;
     }
 
     public long createTimestamp() {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,10 +141,7 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public long getStallToleranceNanos(int memberId) {
         // An idle link is silent between its probes.
-        long stallNanos = Arrays.stream(monitors)
-                        .mapToLong(LinkMonitor::getJitterNanos)
-                        .max()
-                        .orElseThrow()
+        long stallNanos = Math.max(monitors[memberId].getJitterNanos(), findMedianJitterNanos())
                 - ProbeSender.PROBE_INTERVAL_NANOS;
         return Math.max(0, stallNanos - monitors[memberId].getToleratedJitterNanos());
     }
@@ -209,6 +207,16 @@ public final class RoutingTransport implements Transport, LinkListener {
     public boolean isStalled(int neighborId, TrafficClass trafficClass) {
         return monitors[neighborId].isSilent(trafficClass)
                 || topology.getLinkState(localId, neighborId) == LinkState.SILENT;
+    }
+
+    /** The other links are further samples of how the machines stall, but one slow host says nothing about the rest. */
+    private long findMedianJitterNanos() {
+        long[] jitterNanos = IntStream.range(0, MAX_MEMBER_COUNT)
+                .filter(memberId -> (neighborMask & (1L << memberId)) != 0)
+                .mapToLong(memberId -> monitors[memberId].getJitterNanos())
+                .sorted()
+                .toArray();
+        return jitterNanos.length == 0 ? 0 : jitterNanos[jitterNanos.length / 2];
     }
 
     private void relayFrame(RelayTree tree, ByteBuffer frame) {

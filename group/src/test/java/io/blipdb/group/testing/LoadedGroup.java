@@ -84,6 +84,11 @@ public final class LoadedGroup {
         members.get(memberId).pauseFor(MILLISECONDS.toNanos(durationMillis));
     }
 
+    /** Puts the member on a host that withholds the CPU half of the time, in stalls with the given mean. */
+    public void slowMember(int memberId, double meanStallMillis) {
+        members.get(memberId).startStealing(meanStallMillis, meanStallMillis);
+    }
+
     /** Cuts the links whose sender and receiver ids match {@code isCut}, and heals all others. */
     public void cutLinks(BiPredicate<Integer, Integer> isCut) {
         for (int first = 0; first < members.size(); first++) {

@@ -69,6 +69,15 @@ final class ModelMember implements Links, Executor {
         resumeNanos = Math.max(resumeNanos, events.getNowNanos() + durationNanos);
     }
 
+    /** Alternates exponential stalls and runs from now on, as a host does that withholds cores. */
+    void startStealing(double meanStallMillis, double meanRunMillis) {
+        long stallNanos = events.drawExponentialNanos(meanStallMillis);
+        pauseFor(stallNanos);
+        events.scheduleAt(
+                events.getNowNanos() + stallNanos + events.drawExponentialNanos(meanRunMillis),
+                () -> startStealing(meanStallMillis, meanRunMillis));
+    }
+
     /** Returns when the machine's interface has sent {@code sizeBytes} more. */
     long reserveInterface(int sizeBytes) {
         interfaceIdleNanos = Math.max(interfaceIdleNanos, events.getNowNanos())

@@ -55,9 +55,8 @@ final class PacketCompression {
         int bodyBytes = compressed.getInt();
         int headerBytes = Byte.toUnsignedInt(compressed.get());
         if (bodyBytes < 0 || bodyBytes > MAX_BODY_BYTES || headerBytes >= compressed.remaining()) {
-            throw new MalformedPacketException(
-                    "compressed packet has the invalid header length %d or body length %d"
-                            .formatted(headerBytes, bodyBytes));
+            throw new MalformedPacketException("compressed packet has the invalid header length %d or body length %d"
+                    .formatted(headerBytes, bodyBytes));
         }
         packetBuffer.clear().limit(headerBytes + bodyBytes).put(compressed.slice(compressed.position(), headerBytes));
         try {

@@ -102,7 +102,11 @@ final class PeerLink {
     }
 
     void deliverPacket(ByteBuffer packet, boolean isCompressed) {
-        context.listener().onPacket(neighborId, trafficClass, isCompressed ? context.compression().decompressPacket(packet) : packet);
+        context.listener()
+                .onPacket(
+                        neighborId,
+                        trafficClass,
+                        isCompressed ? context.compression().decompressPacket(packet) : packet);
     }
 
     void onTick(long nowNanos, int idleTickCount) {
