@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param children null unless the statement's EXCLUSIVE reads may lock foreign key parents. They then exclude the REFERENCED
  *     reads of other transactions. For a row to which the transaction has referred itself, they do so from its next uncertified
  *     read of these keyspaces on.
+ * @param allowsChaining whether an AUTOCOMMIT statement may execute on the uncommitted writes of others that need its rows. The caller
+ *     shows nothing of an execution before its commit, and retries it after a conflict.
  */
 public record LockPolicy(
         StatementKind kind,
         Duration waitTimeout,
         Replay replay,
-        @Nullable ChildKeyspaces children) {
+        @Nullable ChildKeyspaces children,
+        boolean allowsChaining) {
     public static final LockPolicy DEFAULT =
-            new LockPolicy(StatementKind.QUERY, Duration.ofSeconds(50), Replay.NONE, null);
+            new LockPolicy(StatementKind.QUERY, Duration.ofSeconds(50), Replay.NONE, null, false);
 
     /**
      * Why the statement is repeated after its client got the answer. It then waits for no lock that followed the original, and
@@ -35,14 +38,18 @@ public record LockPolicy(
     }
 
     public LockPolicy withKind(StatementKind newKind) {
-        return new LockPolicy(newKind, waitTimeout, replay, children);
+        return new LockPolicy(newKind, waitTimeout, replay, children, allowsChaining);
+    }
+
+    public LockPolicy withChaining(boolean isAllowed) {
+        return new LockPolicy(kind, waitTimeout, replay, children, isAllowed);
     }
 
     public LockPolicy withWaitTimeout(Duration newTimeout) {
-        return new LockPolicy(kind, newTimeout, replay, children);
+        return new LockPolicy(kind, newTimeout, replay, children, allowsChaining);
     }
 
     public LockPolicy withChildren(@Nullable ChildKeyspaces newChildren) {
-        return new LockPolicy(kind, waitTimeout, replay, newChildren);
+        return new LockPolicy(kind, waitTimeout, replay, newChildren, allowsChaining);
     }
 }

@@ -374,7 +374,7 @@ public final class Applier {
         Writeset writeset = writesets.next();
         Verdict verdict =
                 certifier.certifyWriteset(message.seqno(), writeset, locks.findLockedAccess(writeset), mutations);
-        if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
+        if (verdict.outcome() == Verdict.Outcome.COMMITTED && !writeset.chain().keepsLocks()) {
             locks.releaseCommitted(writeset.transactionId(), message.seqno());
         }
         counters.increment(Counter.APPLIED_WRITESETS);

@@ -49,8 +49,9 @@ public final class Certifier {
     /** {@code lockedAccess}, if present, conflicts with another transaction's lock, and so fails the writeset. */
     public Verdict certifyWriteset(long seqno, Writeset writeset, @Nullable Access lockedAccess, MutationBatch batch) {
         CommitTag tag = writeset.tag();
-        Verdict verdict =
-                tag == null || channels.admitsCommit(tag) ? checkAccesses(writeset, lockedAccess) : Verdict.FENCED;
+        Verdict verdict = tag == null || channels.admitsCommit(tag)
+                ? checkAccesses(writeset, lockedAccess, batch)
+                : Verdict.FENCED;
         if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
             verdict = applyWriteset(seqno, writeset, batch);
         }
@@ -127,12 +128,17 @@ public final class Certifier {
         return certifier;
     }
 
-    private Verdict checkAccesses(Writeset writeset, @Nullable Access lockedAccess) {
+    private Verdict checkAccesses(Writeset writeset, @Nullable Access lockedAccess, MutationBatch batch) {
         if (lockedAccess != null) {
             return new Verdict(Verdict.Outcome.CONFLICT, lockedAccess);
         }
         long lastSeenSeqno = writeset.lastSeenSeqno();
-        Access conflict = writeset.findAccess(access -> window.hasConflict(access, lastSeenSeqno));
+        ChainHeader chain = writeset.chain();
+        Access conflict =
+                writeset.findAccess(access -> !chain.coversAccess(access) && window.hasConflict(access, lastSeenSeqno));
+        if (conflict == null && !chain.isEmpty()) {
+            conflict = chain.findMismatch(batch);
+        }
         if (conflict != null) {
             return new Verdict(Verdict.Outcome.CONFLICT, conflict);
         }

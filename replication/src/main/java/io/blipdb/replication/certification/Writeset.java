@@ -26,6 +26,7 @@ public record Writeset(
         long lastSeenSeqno,
         long transactionId,
         @Nullable CommitTag tag,
+        ChainHeader chain,
         List<Access> accesses,
         List<Mutation> mutations,
         List<GuardedDelta> deltas,
@@ -42,6 +43,9 @@ public record Writeset(
 
     /** Set in the version byte if a {@link CommitTag} follows the header. It needs cluster version 3. */
     static final int TAGGED_FLAG = 0x40;
+
+    /** Set in the version byte if a {@link ChainHeader} follows the header and any tag. */
+    static final int CHAINED_FLAG = 0x08;
 
     private static final int MAX_DECODED_PAYLOAD_BYTES = 2 << 20;
 
@@ -65,12 +69,13 @@ public record Writeset(
     /** A large payload stays encoded, because its objects would take several times its size on every member. */
     public static Writeset decode(byte[] payload) {
         var reader = new BinaryReader(payload);
-        int tagFlag = payload.length == 0 ? 0 : payload[0] & TAGGED_FLAG;
-        reader.requireVersion("writeset", FORMAT_VERSION | tagFlag);
+        int flags = payload.length == 0 ? 0 : payload[0] & (TAGGED_FLAG | CHAINED_FLAG);
+        reader.requireVersion("writeset", FORMAT_VERSION | flags);
         var writeset = new Writeset(
                 reader.readLong(),
                 reader.readLong(),
-                tagFlag == 0 ? null : CommitTag.readFrom(reader),
+                (flags & TAGGED_FLAG) == 0 ? null : CommitTag.readFrom(reader),
+                (flags & CHAINED_FLAG) == 0 ? ChainHeader.NONE : ChainHeader.readFrom(reader),
                 new ArrayList<>(16),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -109,6 +114,7 @@ public record Writeset(
                 lastSeenSeqno,
                 transactionId,
                 tag,
+                chain,
                 encodedAccesses.build(payload),
                 listMutations(payload, mutationOffsets.build()),
                 Lists.transform(deltaOffsets.build().asList(), offset -> {
@@ -155,6 +161,7 @@ public record Writeset(
                 lastSeenSeqno,
                 transactionId,
                 tag,
+                chain,
                 accesses,
                 new PreparedMutations(mutations, write),
                 deltas,
@@ -166,7 +173,14 @@ public record Writeset(
         return trailer.length == 0
                 ? this
                 : new Writeset(
-                        Longs.fromByteArray(trailer), transactionId, tag, accesses, mutations, deltas, annotations);
+                        Longs.fromByteArray(trailer),
+                        transactionId,
+                        tag,
+                        chain,
+                        accesses,
+                        mutations,
+                        deltas,
+                        annotations);
     }
 
     private void readEntry(BinaryReader reader, byte[] payload) {

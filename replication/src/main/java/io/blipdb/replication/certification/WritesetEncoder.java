@@ -20,11 +20,24 @@ public final class WritesetEncoder {
 
     /** If {@code expectedEntryBytes} is the exact size of the entries, the payload is never copied. */
     public WritesetEncoder(long transactionId, @Nullable CommitTag tag, int expectedEntryBytes) {
-        writer = new BinaryWriter(HEADER_BYTES + (tag == null ? 0 : tag.computeEncodedBytes()) + expectedEntryBytes);
-        writer.writeByte(Writeset.FORMAT_VERSION | (tag == null ? 0 : Writeset.TAGGED_FLAG));
+        this(transactionId, tag, ChainHeader.NONE, expectedEntryBytes);
+    }
+
+    public WritesetEncoder(long transactionId, @Nullable CommitTag tag, ChainHeader chain, int expectedEntryBytes) {
+        byte[] encodedChain = chain.isEmpty() ? null : chain.encode();
+        writer = new BinaryWriter(HEADER_BYTES
+                + (tag == null ? 0 : tag.computeEncodedBytes())
+                + (encodedChain == null ? 0 : encodedChain.length)
+                + expectedEntryBytes);
+        writer.writeByte(Writeset.FORMAT_VERSION
+                | (tag == null ? 0 : Writeset.TAGGED_FLAG)
+                | (encodedChain == null ? 0 : Writeset.CHAINED_FLAG));
         writer.writeLong(0).writeLong(transactionId);
         if (tag != null) {
             tag.writeTo(writer);
+        }
+        if (encodedChain != null) {
+            writer.writeBytes(encodedChain, encodedChain.length);
         }
     }
 

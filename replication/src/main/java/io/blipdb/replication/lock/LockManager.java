@@ -230,6 +230,12 @@ public final class LockManager {
                 timeoutNanos);
     }
 
+    /** Returns whether {@code owner} has an implicit or explicit lock. */
+    public boolean holdsAnyLock(LockOwner owner) {
+        return !implicitLocks.listLocks(owner).isEmpty()
+                || !table.listHeldLocks(owner).isEmpty();
+    }
+
     /** Makes requests for new locks fail with {@code message}, as on a full disk, until it is null again. */
     public void setRefusal(@Nullable String message) {
         refusal = message;

@@ -30,6 +30,8 @@ public enum Counter {
     UPDATE_LOCK_WAITS,
     DEADLOCKS,
     GUARDED_DELTAS,
+    /** Writesets of statements that have shared a grant of hot rows. */
+    CHAINED_WRITESETS,
     APPLIED_WRITESETS,
     APPLIED_WRITESET_BYTES,
     APPLIED_BATCHES,

@@ -14,6 +14,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.apply.Applier;
 import io.blipdb.replication.capture.ChangeCapture;
 import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.chain.StatementChains;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.PendingCommit;
@@ -130,6 +131,7 @@ public final class ReplicaCore {
                 validator,
                 new Committer(group, appliedState, validator, options.windowCapacityBytes(), workers, counters, ticker),
                 locks,
+                new StatementChains(locks, contention, uniqueIds, ticker),
                 contention,
                 new UpdatePredictor(),
                 evaluator,
@@ -206,6 +208,7 @@ public final class ReplicaCore {
     public void onTick() {
         try {
             services.locks().onTick(appliedState);
+            services.chains().onTick();
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
             drainedMembers.onTick();

@@ -19,6 +19,8 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
+import io.blipdb.replication.chain.ChainMember;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.snapshot.CompletionBatch;
@@ -206,6 +208,14 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public long getMaximum(byte[] key) {
         byte[] committed = snapshot.readMaximum(key);
+        ChainMember member = snapshot.findChainMember();
+        ExpectedValue chained = member == null ? null : member.findValue(key);
+        if (chained != null
+                && Arrays.compareUnsigned(chained.value(), committed) > 0
+                && getData().getTable().findWrite(key, getWriteCount()) == null) {
+            // Ids follow the order of the chain. The earlier member may yet fail, so this one raises the number too.
+            putUncertified(key, requireNonNull(chained.value()));
+        }
         Write write = getData().getTable().findWrite(key, getWriteCount());
         byte[] maximum =
                 write != null && Arrays.compareUnsigned(write.value(), committed) > 0 ? write.value() : committed;

@@ -1,16 +1,20 @@
 package io.blipdb.replication.transaction;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.ChainHeader;
+import io.blipdb.replication.chain.ChainMember;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.RowLockMode;
+import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.resource.WriteLimits;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -36,6 +40,10 @@ final class TransactionCommit implements CommitRequest {
     /** Whether the writeset is broadcast before the grant of its weak locks. */
     private boolean omitsLocks;
 
+    /** Present if the statement commits under the locks of its chain. */
+    private @Nullable ChainMember chainMember;
+
+    private ChainHeader chainHeader = ChainHeader.NONE;
     private List<Access> accesses = List.of();
     private CompletableFuture<@Nullable Void> outcome = ReplicatedTransaction.COMPLETED;
 
@@ -58,7 +66,17 @@ final class TransactionCommit implements CommitRequest {
     /** Takes over the caller's reference to {@code snapshot}. A conflict after the loss of a lock is reported as that. */
     CompletableFuture<@Nullable Void> submit(SharedSnapshot snapshot, Executor executor) {
         owner.setCommitting(true);
+        ChainedStatement chained = data.findChainedStatement();
+        ChainMember member = chained == null ? null : chained.takeMember();
+        if (member != null) {
+            chainMember = member;
+            chainHeader = member.prepareCommit();
+            services.counters().increment(Counter.CHAINED_WRITESETS);
+        }
         outcome = services.committer().submitCommit(this, snapshot, executor);
+        if (member != null) {
+            member.passOn(requireNonNull(chained).getResults());
+        }
         return !owner.holdsAcknowledgedLocks()
                 ? outcome
                 : outcome.exceptionallyCompose(failure -> {
@@ -152,7 +170,8 @@ final class TransactionCommit implements CommitRequest {
 
     @Override
     public Encoded encodeWriteset() {
-        Encoded writeset = data.takeWriteset(owner.getId(), tag);
+        Encoded writeset =
+                data.takeWriteset((chainMember == null ? owner : chainMember.getLockOwner()).getId(), tag, chainHeader);
         accesses = writeset.accesses().getAccesses();
         WriteLimits limits = services.resources().getLimits();
         limits.checkWritesetSize(writeset.payload().length, accesses.size());
@@ -165,6 +184,9 @@ final class TransactionCommit implements CommitRequest {
     @Override
     public void releaseResources(long commitSeqno, CompletionBatch completions) {
         data.releaseResources();
+        if (chainMember != null) {
+            chainMember.endCommit(commitSeqno != 0);
+        }
         if (commitSeqno != 0 || !keepsLocksAfterFailure) {
             services.locks().endTransaction(owner, completions);
         }

@@ -16,7 +16,9 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.ChainHeader;
 import io.blipdb.replication.certification.GuardedDelta;
+import io.blipdb.replication.chain.ChainMember;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockFlag;
@@ -50,6 +52,7 @@ final class TransactionData {
     // Created on demand.
     private @Nullable ParentLocks parentLocks;
     private @Nullable CounterReservations reservations;
+    private @Nullable ChainedStatement chainedStatement;
 
     /** Null unless the transaction may hold locks for statements that it has not executed. */
     private @Nullable PredictedLocks predictedLocks;
@@ -94,6 +97,18 @@ final class TransactionData {
     @Nullable
     ParentLocks findParentLocks() {
         return parentLocks;
+    }
+
+    @Nullable
+    ChainedStatement findChainedStatement() {
+        return chainedStatement;
+    }
+
+    ChainedStatement getChainedStatement() {
+        if (chainedStatement == null) {
+            chainedStatement = new ChainedStatement(this);
+        }
+        return chainedStatement;
     }
 
     ParentLocks getParentLocks() {
@@ -194,6 +209,9 @@ final class TransactionData {
 
     /** The rest of each open scan is locked now, because a row that changed later could not be read again. */
     void disableRestart() {
+        if (snapshot.findChainMember() != null) {
+            throw getChainedStatement().restartWithoutChain();
+        }
         snapshot.lockOpenCursors();
         locks.disableRestart();
     }
@@ -261,6 +279,10 @@ final class TransactionData {
     }
 
     boolean addDelta(byte[] key, byte[] step, long columnMask) {
+        ChainMember member = snapshot.findChainMember();
+        if (member != null && member.isChainedKey(key)) {
+            return false;
+        }
         TableEntry entry = getTable().getEntry(key);
         Write previous = getTable().findWrite(entry);
         if (previous == null
@@ -341,7 +363,10 @@ final class TransactionData {
         if (reservations != null) {
             reservations.releaseUnusedLocks();
         }
-        CompletableFuture<@Nullable Void> acquisition = locks.acquireLocks(false);
+        CompletableFuture<@Nullable Void> acquisition =
+                getPolicy().allowsChaining() && getChainedStatement().tryConfirmExecution()
+                        ? ReplicatedTransaction.COMPLETED
+                        : locks.acquireLocks(false);
         DeletionWait wait = deletionWait;
         if (wait == null) {
             return acquisition;
@@ -421,14 +446,17 @@ final class TransactionData {
         getTable().discardStatement();
     }
 
-    CommitRequest.Encoded takeWriteset(long transactionId, @Nullable CommitTag tag) {
+    CommitRequest.Encoded takeWriteset(long transactionId, @Nullable CommitTag tag, ChainHeader chain) {
         updateLocks.recordOutcome(getTable().getAccesses(), false);
-        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(transactionId, tag, getTable());
+        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(transactionId, tag, chain, getTable());
         table = null;
         return writeset;
     }
 
     void releaseResources() {
+        if (chainedStatement != null) {
+            chainedStatement.leaveChain();
+        }
         if (table != null) {
             // A transaction that ends in a replay was about to write, and one of its responses has differed.
             updateLocks.recordOutcome(

@@ -1,6 +1,7 @@
 package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.chain.StatementChains;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.Validator;
 import io.blipdb.replication.lock.ContentionTracker;
@@ -24,6 +25,7 @@ public record TransactionServices(
         Validator validator,
         Committer committer,
         LockManager locks,
+        StatementChains chains,
         ContentionTracker contention,
         UpdatePredictor predictor,
         DeltaEvaluator deltaEvaluator,

@@ -7,7 +7,9 @@ import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
 import io.blipdb.replication.certification.GuardedDelta;
+import io.blipdb.replication.chain.ChainMember;
 import io.blipdb.replication.commit.AccessSet;
 import io.blipdb.replication.commit.Validator;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -50,6 +52,9 @@ final class TransactionSnapshot {
     private @Nullable MergingCursor lastOpenCursor;
     private boolean blockingAllowed = true;
 
+    /** Present while reads of single keys see the uncommitted writes of a chain. */
+    private @Nullable ChainMember chainMember;
+
     /** The barrier after which the first use takes the snapshot; see {@link #takeOnFirstUse}. */
     private @Nullable CompletableFuture<@Nullable Void> firstUseBarrier;
 
@@ -89,8 +94,17 @@ final class TransactionSnapshot {
         this.blockingAllowed = blockingAllowed;
     }
 
+    void setChainMember(@Nullable ChainMember member) {
+        chainMember = member;
+    }
+
+    @Nullable
+    ChainMember findChainMember() {
+        return chainMember;
+    }
+
     byte @Nullable [] readValue(byte[] key) {
-        return readValue(getCurrent(), key, blockingAllowed);
+        return readValue(key, LockWaitPolicy.WAIT);
     }
 
     /**
@@ -131,7 +145,8 @@ final class TransactionSnapshot {
     }
 
     byte @Nullable [] readValue(byte[] key, LockWaitPolicy policy) {
-        return readValue(getSource(policy), key, blockingAllowed);
+        ExpectedValue pending = chainMember == null ? null : chainMember.useValue(key);
+        return pending != null ? pending.value() : readValue(getSource(policy), key, blockingAllowed);
     }
 
     private SharedSnapshot getSource(LockWaitPolicy policy) {

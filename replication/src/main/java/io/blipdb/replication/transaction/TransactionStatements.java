@@ -251,6 +251,10 @@ final class TransactionStatements implements StatementControl {
             // Nothing depends on the old snapshot, on which a statement that has waited for a lock would restart again.
             snapshot.moveToLatest();
         }
+        ChainedStatement chained = getData().findChainedStatement();
+        if (chained != null) {
+            chained.beginExecution();
+        }
     }
 
     @Override
@@ -368,9 +372,13 @@ final class TransactionStatements implements StatementControl {
         return certifiesReads;
     }
 
+    private boolean needsCommitAsProof() {
+        return speculative || snapshot.findChainMember() != null;
+    }
+
     /** Certification does not cover a row that is skipped, or that is reported as locked. */
     void checkCertifiable(LockMode mode, LockWaitPolicy waitPolicy) {
-        if (speculative && mode != LockMode.PLAIN && waitPolicy != LockWaitPolicy.WAIT) {
+        if (needsCommitAsProof() && mode != LockMode.PLAIN && waitPolicy != LockWaitPolicy.WAIT) {
             throw new TransactionException(
                     TransactionException.Reason.CONFLICT, "A speculative statement cannot use " + waitPolicy);
         }
@@ -379,7 +387,7 @@ final class TransactionStatements implements StatementControl {
     /** Returns null for a read that is not recorded. */
     @Nullable
     AccessKind getAccessKind(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
-        if (mode == LockMode.PLAIN && (certifiesReads || speculative)) {
+        if (mode == LockMode.PLAIN && (certifiesReads || needsCommitAsProof())) {
             return AccessKind.READ;
         }
         if (mode.isExamined() && (certifiesReads || settings.getPolicy().kind().isSingleStatement())) {

@@ -51,6 +51,11 @@ final class UpdateLocks {
         this.enabled = enabled;
     }
 
+    /** A statement that holds a lock joins no chain, and one in a chain would wait for that. */
+    private boolean isEnabled() {
+        return enabled && !data.getPolicy().allowsChaining();
+    }
+
     /** Precedes a plain read of one key. */
     void prepareKeyRead(byte[] key, long columnMask) {
         if (isContended(key)) {
@@ -62,7 +67,7 @@ final class UpdateLocks {
 
     /** Precedes {@code read}, whose range may be wider than the part that will be traversed. */
     void lockIfPredicted(Access read) {
-        if (!enabled) {
+        if (!isEnabled()) {
             return;
         }
         byte[] end = read.end();
@@ -75,7 +80,7 @@ final class UpdateLocks {
 
     /** Follows a read, with the range that it has traversed. */
     void trackRead(Access read) {
-        if (enabled
+        if (isEnabled()
                 && contendedReads.size() < MAX_TRACKED_READ_COUNT
                 && isContended(read.getContentionKey())
                 && !contendedReads.contains(read)) {

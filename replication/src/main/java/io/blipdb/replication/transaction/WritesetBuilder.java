@@ -8,6 +8,7 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.ChainHeader;
 import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.commit.AccessSet;
 import io.blipdb.replication.commit.CommitRequest;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class WritesetBuilder {
     private WritesetBuilder() {}
 
-    static CommitRequest.Encoded buildWriteset(long transactionId, @Nullable CommitTag tag, TransactionTable table) {
+    static CommitRequest.Encoded buildWriteset(
+            long transactionId, @Nullable CommitTag tag, ChainHeader chain, TransactionTable table) {
         List<Write> writes = table.listEffectiveWrites();
         sortAnnotations(writes, table);
         List<Access> recorded = table.getAccesses();
@@ -42,7 +44,7 @@ final class WritesetBuilder {
                 entryBytes += WritesetEncoder.computeReadBytes(read);
             }
         }
-        var encoder = new WritesetEncoder(transactionId, tag, entryBytes);
+        var encoder = new WritesetEncoder(transactionId, tag, chain, entryBytes);
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
             if (write.delta() == null) {
@@ -53,6 +55,10 @@ final class WritesetBuilder {
         }
         for (int index = writes.size(); index < accesses.size(); index++) {
             encoder.addRead(accesses.get(index));
+        }
+        if (!chain.expectedValues().isEmpty()) {
+            // The origin does not validate them either.
+            accesses.removeIf(chain::coversAccess);
         }
         return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
     }

@@ -14,6 +14,7 @@ import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.ChainHeader;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.lock.Lock;
 import java.util.List;
@@ -84,8 +85,8 @@ class TransactionTableTest {
         table.rollbackTo(2);
 
         var tag = new CommitTag(7, 300, new byte[] {1, 2});
-        Writeset writeset =
-                Writeset.decode(WritesetBuilder.buildWriteset(9, tag, table).payload());
+        Writeset writeset = Writeset.decode(
+                WritesetBuilder.buildWriteset(9, tag, ChainHeader.NONE, table).payload());
 
         assertThat(writeset.tag()).usingRecursiveComparison().isEqualTo(tag);
         assertThat(writeset.mutations()).hasSize(1);

@@ -15,6 +15,9 @@ final class RestartPolicy {
     /** Each lost attempt means that another transaction has committed, so this only bounds starvation. */
     private static final int MAX_REPLAY_COUNT = 1000;
 
+    /** A call that has failed this often takes its locks by itself, so that no failure of another one can fail it. */
+    private static final int MAX_CHAINED_ATTEMPT_COUNT = 4;
+
     enum Recovery {
         /** The step would block. */
         MOVE_TO_WORKER,
@@ -75,6 +78,13 @@ final class RestartPolicy {
                         && request.getPlan().usesTransaction()
                         && !control.isInterrupted();
         return isDeferred ? Recovery.DEFER_ERROR : Recovery.FAIL;
+    }
+
+    /** Leaves most of the statement's retries to attempts outside a chain. */
+    boolean allowsChaining() {
+        return retryCount < MAX_CHAINED_ATTEMPT_COUNT
+                && session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT)
+                        > 2 * MAX_CHAINED_ATTEMPT_COUNT;
     }
 
     boolean canReplay(Throwable cause) {

@@ -268,7 +268,15 @@ final class StatementPipeline {
         Duration sessionTimeout = session.getVariables().getStatementSettings().lockWaitTimeout();
         ProcedureCall call = session.findCall();
         Duration waitTimeout = call == null ? sessionTimeout : call.limitLockWait(sessionTimeout);
-        open.getStatementControl().setLockPolicy(new LockPolicy(kind, waitTimeout, replay, plan.findChildKeyspaces()));
+        open.getStatementControl()
+                .setLockPolicy(new LockPolicy(
+                        kind,
+                        waitTimeout,
+                        replay,
+                        plan.findChildKeyspaces(),
+                        position.ownsTransaction()
+                                && plan.isCall()
+                                && getRestartPolicy().allowsChaining()));
     }
 
     private boolean startsBatch() {

@@ -15,6 +15,7 @@ import io.blipdb.testkit.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,6 +34,11 @@ public final class RandomSimulation {
     /** The seeds from this one on also have replicas and standbys. */
     public static final long FIRST_LEARNER_SEED = 1_000_000_000;
 
+    /** In the seeds from this one on, most transactions are single statements on three hot rows, which form chains. */
+    public static final long FIRST_CHAIN_SEED = 2_000_000_000;
+
+    private static final int CHAINED_WEIGHT = 24;
+
     private RandomSimulation() {}
 
     /** Runs {@code seed}, passing a line per event to {@code traceOutput} if that is not null. */
@@ -46,7 +52,7 @@ public final class RandomSimulation {
             if (seed >= FIRST_LEARNER_SEED) {
                 addLearners(simulation);
             }
-            runPhases(simulation);
+            runPhases(simulation, seed >= FIRST_CHAIN_SEED);
             simulation
                     .getWorkload()
                     .getHistory()
@@ -65,8 +71,10 @@ public final class RandomSimulation {
         }
     }
 
-    private static void runPhases(Simulation simulation) {
+    private static void runPhases(Simulation simulation, boolean formsChains) {
         Scheduler scheduler = simulation.getScheduler();
+        List<Operation.Kind> kinds = new ArrayList<>(EnumSet.complementOf(EnumSet.of(Operation.Kind.CHAINED)));
+        kinds.addAll(Collections.nCopies(formsChains ? CHAINED_WEIGHT : 0, Operation.Kind.CHAINED));
         simulation.startAllNodes();
         if (scheduler.drawChance(0.85)) {
             simulation.awaitCondition("the cluster has formed", simulation.getCluster()::areAllPrimary);
@@ -74,8 +82,8 @@ public final class RandomSimulation {
         simulation
                 .getWorkload()
                 .start(new Workload.Profile(
-                        scheduler.drawElement(List.of(30, 100, 300)),
-                        List.of(Operation.Kind.values()),
+                        scheduler.drawElement(List.of(30, 100, 300)) * (formsChains ? 3 : 1),
+                        kinds,
                         scheduler.drawChance(0.1) ? 0.02 : 0,
                         scheduler.drawElement(List.of(0.05, 0.5))));
         FaultSchedule faults = new FaultSchedule(simulation.getCluster());
@@ -92,7 +100,7 @@ public final class RandomSimulation {
     }
 
     /** Counts the running nodes whose replication counters are positive, which shows the mechanisms that were used. */
-    private static void recordCounters(SimulatedCluster cluster) {
+    public static void recordCounters(SimulatedCluster cluster) {
         cluster.getNodes().stream()
                 .filter(SimulatedNode::isRunning)
                 .flatMap(node -> node.getProcess().getTransactionManager().getStatus().counters().entrySet().stream())

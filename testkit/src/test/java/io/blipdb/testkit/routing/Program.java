@@ -19,6 +19,16 @@ final class Program {
               FOREIGN KEY (account_id) REFERENCES account (id)) AUTO_INCREMENT 1000;
             INSERT INTO account VALUES (0, 0), (1, 0), (2, 0)""";
 
+    static final String PROCEDURE = """
+CREATE PROCEDURE test.deposit(row_id INT, account_id INT) BEGIN
+  DECLARE old_balance INT;
+  START TRANSACTION;
+  SELECT balance INTO old_balance FROM account WHERE id = account_id FOR UPDATE;
+  UPDATE account SET balance = old_balance + 1 WHERE id = account_id;
+  INSERT INTO entry (effect_id, account_id) VALUES (row_id, account_id);
+  COMMIT;
+END""";
+
     enum Kind {
         QUERY,
         /** Returns the session's counter, after adding 1 to it. */
@@ -39,13 +49,20 @@ final class Program {
     record Step(Kind kind, String sql, Effect committed) {}
 
     private final RandomGenerator random;
+    private final boolean callsProcedure;
     private int lastRowId;
 
-    Program(RandomGenerator random) {
+    /** With {@code callsProcedure}, most steps call {@link #PROCEDURE} for one account. */
+    Program(RandomGenerator random, boolean callsProcedure) {
+        this.callsProcedure = callsProcedure;
         this.random = random;
     }
 
     List<Step> generateSteps() {
+        if (callsProcedure && random.nextInt(20) > 0) {
+            int rowId = ++lastRowId;
+            return List.of(new Step(Kind.QUERY, "CALL deposit(" + rowId + ", 0)", new Effect(List.of(rowId), 1)));
+        }
         List<Step> steps = new ArrayList<>();
         for (int count = random.nextInt(1, 4); count > 0; count--) {
             switch (random.nextInt(7)) {

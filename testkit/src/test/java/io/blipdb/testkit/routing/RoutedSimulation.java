@@ -9,6 +9,7 @@ import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.core.RouterStatus;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
+import io.blipdb.testkit.simulation.RandomSimulation;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
@@ -47,16 +48,21 @@ final class RoutedSimulation implements AutoCloseable {
         }
     }
 
-    void runFaults() {
+    /** With {@code callsProcedure}, more applications run, and most of their requests are calls on one hot row. */
+    void runFaults(boolean callsProcedure) {
         executeSql(Program.SCHEMA);
+        if (callsProcedure) {
+            executeSql(Program.PROCEDURE);
+        }
         var context = new Application.Context(
-                scheduler, cluster.getTrace(), new Program(scheduler.getRandom()), ledger, severity);
-        for (int index = 0; index < APPLICATION_COUNT; index++) {
+                scheduler, cluster.getTrace(), new Program(scheduler.getRandom(), callsProcedure), ledger, severity);
+        for (int index = 0; index < APPLICATION_COUNT * (callsProcedure ? 4 : 1); index++) {
             applications.add(new Application("client" + index, context, () -> scheduler.drawElement(routers)));
         }
         var faults = new RoutedFaults(cluster, routers, this::restartRouter, severity);
         cluster.runFor(FAULT_PHASE);
         faults.stop();
+        RandomSimulation.recordCounters(cluster.getNodes());
         cluster.waitUntil(cluster.getNodes()::areAllPrimary, () -> "all nodes are primary");
         applications.forEach(Application::stop);
         cluster.waitUntil(

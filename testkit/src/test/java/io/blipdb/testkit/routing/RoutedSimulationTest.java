@@ -33,7 +33,7 @@ class RoutedSimulationTest {
     void everyRequestTakesEffectExactlyOnce() {
         List<String> failures = new ArrayList<>();
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-            failures.addAll(runSeed(seed, UnaryOperator.identity()));
+            failures.addAll(runSeed(seed, false, UnaryOperator.identity()));
         }
         System.out.println(counts);
 
@@ -42,22 +42,31 @@ class RoutedSimulationTest {
     }
 
     @Test
+    void everyCallOnAHotRowTakesEffectExactlyOnce() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                        .boxed()
+                        .flatMap(seed -> runSeed(seed, true, UnaryOperator.identity()).stream()))
+                .isEmpty();
+        assertThat(counts).contains("FAILOVER_MOVES", "RECOVERED_COMMITS", "node with chained_writesets");
+    }
+
+    @Test
     void routerWhoseFencesCoverNoStreamIsCaught() {
         assertThat(LongStream.range(0, 30)
                         .boxed()
-                        .flatMap(seed -> runSeed(seed, SinkWithoutFences::new).stream())
+                        .flatMap(seed -> runSeed(seed, false, SinkWithoutFences::new).stream())
                         .filter(failure -> failure.contains("ExactlyOnce"))
                         .findFirst())
                 .isPresent();
     }
 
     /** Returns the failure, if any. */
-    private List<String> runSeed(long seed, UnaryOperator<FrameSink> sinkDecorator) {
+    private List<String> runSeed(long seed, boolean callsProcedure, UnaryOperator<FrameSink> sinkDecorator) {
         Scheduler scheduler = new Scheduler(seed);
         Trace trace = new Trace(scheduler, SEED_COUNT == 1 ? System.out::println : null);
         Severity severity = Severity.values()[(int) (seed % Severity.values().length)];
         try (var simulation = new RoutedSimulation(scheduler, trace, severity, sinkDecorator)) {
-            simulation.runFaults();
+            simulation.runFaults(callsProcedure);
             return List.of();
         } catch (RuntimeException failure) {
             String description = "seed " + seed + ": " + Throwables.getStackTraceAsString(failure);

@@ -14,6 +14,17 @@ class RandomSimulationTest {
     private static final int LEARNER_SEED_COUNT = 300;
 
     @Test
+    void invariantsHoldForChainedStatements() {
+        int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+        SeedSweep sweep = SeedSweep.runSeeds(RandomSimulation.FIRST_CHAIN_SEED, 100, threadCount, _ -> {});
+        assertThat(sweep.getFailures())
+                .map(result -> "seed " + result.seed() + ": " + result.failure())
+                .isEmpty();
+        assertThat(sweep.getCounts().elementSet())
+                .contains("node with chained_writesets", "node with certification_failures", "transaction UNKNOWN");
+    }
+
+    @Test
     void invariantsHoldUnderRandomFaultsThatReachEveryRecoveryPath() {
         int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
         SeedSweep sweep = SeedSweep.runSeeds(1, SEED_COUNT, threadCount, _ -> {});

@@ -127,8 +127,19 @@ final class StoredProgramWorkload implements Workload {
     @Override
     public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations)
             throws SQLException {
+        checkSales("call_sales", reportedUnits, history, connection, violations);
+    }
+
+    /** Checks that {@code table} has a row for each sale, with the unit that its call has returned. */
+    static void checkSales(
+            String table,
+            Map<Long, Long> reportedUnits,
+            List<Operation> history,
+            SqlConnection connection,
+            Violations violations)
+            throws SQLException {
         List<List<String>> sales =
-                connection.executeSql("SELECT id, unit FROM call_sales").rows();
+                connection.executeSql("SELECT id, unit FROM " + table).rows();
         OutcomeChecker.checkRows(history, Lists.transform(sales, row -> row.subList(0, 1)), violations);
         for (List<String> sale : sales) {
             Long reportedUnit = reportedUnits.get(Long.valueOf(sale.getFirst()));

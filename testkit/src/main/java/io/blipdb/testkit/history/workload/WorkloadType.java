@@ -26,6 +26,7 @@ public enum WorkloadType {
     EXTERNAL_EFFECT,
     STORED_PROGRAM,
     MULTI_COMMIT_CALL,
+    HOT_CALL,
     TABLE_LOCK,
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
@@ -61,6 +62,7 @@ public enum WorkloadType {
                         case EXTERNAL_EFFECT -> new ExternalEffectWorkload();
                         case STORED_PROGRAM -> new StoredProgramWorkload();
                         case MULTI_COMMIT_CALL -> new MultiCommitCallWorkload();
+                        case HOT_CALL -> new HotCallWorkload();
                         case TABLE_LOCK -> new TableLockWorkload();
                         case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
                     });

@@ -10,7 +10,7 @@ import java.util.SortedMap;
 
 /**
  * After each statement, all that a transaction has been told so far is true of its current snapshot, whether it later
- * commits or not. At READ COMMITTED, the plain reads of earlier statements are exempt.
+ * commits or not. At READ COMMITTED, the plain reads of earlier statements are exempt. A chained statement is told nothing before its commit.
  */
 public final class ConsistentSnapshots {
     private ConsistentSnapshots() {}
@@ -18,7 +18,7 @@ public final class ConsistentSnapshots {
     public static void checkHistory(
             List<TransactionRecord> history, NavigableMap<Long, SortedMap<Integer, Row>> rowsBySeqno) {
         for (TransactionRecord transaction : history) {
-            for (int index = 0; index < transaction.getObservations().size(); index++) {
+            for (int index = 0; index < transaction.getObservations().size() && !transaction.isChained(); index++) {
                 checkPrefix(transaction, index, rowsBySeqno);
             }
         }

@@ -34,6 +34,7 @@ public final class TransactionRecord {
     private long commitStartNanos;
     private long pauseEndNanos;
     private boolean writer;
+    private boolean isChained;
     private Outcome outcome = Outcome.PENDING;
     private long endNanos;
 
@@ -102,12 +103,22 @@ public final class TransactionRecord {
         return nowNanos < pauseEndNanos;
     }
 
+    /** Declares that its result is shown only after its commit, and holds at the position of that instead of its snapshot. */
+    public void markChained() {
+        isChained = true;
+    }
+
+    public boolean isChained() {
+        return isChained;
+    }
+
     public void markWriter() {
         writer = true;
     }
 
     /** Forgets an attempt that the server retries, of which the client learns nothing. */
     public void discardAttempt() {
+        isChained = false;
         observations.clear();
         writer = false;
     }

@@ -60,8 +60,9 @@ final class ClientTransaction {
         transaction.getStatementControl().setUpdateLocksAllowed(true);
         transaction
                 .getStatementControl()
-                .updateLockPolicy(
-                        policy -> policy.withKind(isAutocommit() ? StatementKind.AUTOCOMMIT : StatementKind.QUERY));
+                .updateLockPolicy(policy -> policy.withKind(
+                                isAutocommit() ? StatementKind.AUTOCOMMIT : StatementKind.QUERY)
+                        .withChaining(operation.kind() == Operation.Kind.CHAINED && retryCount < MAX_RETRY_COUNT - 1));
         isSpeculative = isAutocommit()
                 && retryCount == 0
                 && transaction.getStatementControl().tryBeginSpeculativeStatement();
@@ -155,6 +156,9 @@ final class ClientTransaction {
                     .forEach(id -> record.getRowLocks().add(new TransactionRecord.RowLock(id, read.mode(), nowNanos)));
         }
         record.addObservation(new TransactionRecord.Observation(statement, result, transaction.getSnapshotSeqno()));
+        if (operation.kind() == Operation.Kind.CHAINED && transaction.hasWrites()) {
+            record.markChained();
+        }
         if (isLastStatement()) {
             continueAfterDelay(operation.commitDelayNanos(), this::commit);
         } else {
@@ -179,7 +183,7 @@ final class ClientTransaction {
     }
 
     private boolean isAutocommit() {
-        return operation.kind() == Operation.Kind.AUTOCOMMIT;
+        return operation.kind() == Operation.Kind.AUTOCOMMIT || operation.kind() == Operation.Kind.CHAINED;
     }
 
     private boolean isLastStatement() {

@@ -33,7 +33,9 @@ public record Operation(Kind kind, int rowId, int paddingBytes, long commitDelay
         /** One write, which skips the barrier if it may, and is retried after a conflict. */
         AUTOCOMMIT,
         /** Several statements of any form, with pauses between them and often a rollback to a savepoint. */
-        MIXED
+        MIXED,
+        /** Like AUTOCOMMIT, on few rows, and it may execute on the uncommitted writes of others. */
+        CHAINED
     }
 
     IsolationLevel drawIsolationLevel(Scheduler scheduler) {
@@ -51,7 +53,7 @@ public record Operation(Kind kind, int rowId, int paddingBytes, long commitDelay
             case SCAN_AND_WRITE -> List.of(scan, update);
             case LOCK_AND_WRITE ->
                 List.of(new Statement.Read(rowId, rowId + 1, Column.PRICE, LockMode.EXCLUSIVE), update);
-            case AUTOCOMMIT -> List.of(drawWrite(scheduler));
+            case AUTOCOMMIT, CHAINED -> List.of(drawWrite(scheduler));
             case MIXED -> drawMixedStatements(scheduler);
         };
     }
@@ -91,7 +93,7 @@ public record Operation(Kind kind, int rowId, int paddingBytes, long commitDelay
     }
 
     private int drawRowId(Scheduler scheduler) {
-        return rowId + scheduler.getRandom().nextInt(USED_ROW_COUNT);
+        return (kind == Kind.CHAINED ? 0 : rowId) + scheduler.getRandom().nextInt(USED_ROW_COUNT);
     }
 
     private static Column drawColumn(Scheduler scheduler) {

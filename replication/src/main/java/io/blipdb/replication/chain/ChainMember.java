@@ -1,0 +1,115 @@
+package io.blipdb.replication.chain;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.RowKey;
+import io.blipdb.replication.certification.ChainHeader;
+import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.snapshot.Waiter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One statement in a {@link Chain}. Its transaction's thread uses it, and then the one that learns the outcome of its commit. */
+public final class ChainMember {
+    private final StatementChains chains;
+    private final long startNanos;
+    private final long timeoutNanos;
+    private final Map<RowKey, ExpectedValue> usedValues = new LinkedHashMap<>();
+    private boolean keepsLocks;
+
+    final Waiter waiter;
+
+    /** It changes only before the activation. */
+    volatile @Nullable Chain chain;
+
+    volatile boolean isActivated;
+
+    ChainMember(StatementChains chains, Waiter waiter, long startNanos, long timeoutNanos) {
+        this.chains = chains;
+        this.waiter = waiter;
+        this.startNanos = startNanos;
+        this.timeoutNanos = timeoutNanos;
+    }
+
+    /** The future completes when the statement may execute, or when the chain's locks have been refused. */
+    public CompletableFuture<@Nullable Void> getTurn() {
+        return waiter.future();
+    }
+
+    /** Starts an execution. Returns false if the chain's locks have been refused. */
+    public boolean tryBeginExecution() {
+        usedValues.clear();
+        return isActivated;
+    }
+
+    public LockOwner getLockOwner() {
+        return getChain().owner;
+    }
+
+    /** Returns whether the chain has locked {@code key}, or an earlier member has written it. */
+    public boolean isChainedKey(byte[] key) {
+        return findValue(key) != null || getChain().locks.stream().anyMatch(lock -> Arrays.equals(lock.key(), key));
+    }
+
+    /** Returns what the earlier members leave in {@code key}, or null if they have not used it. */
+    public @Nullable ExpectedValue findValue(byte[] key) {
+        return getChain().pendingValues.get(new RowKey(key));
+    }
+
+    /** Like {@link #findValue}, and makes the commit depend on that value. */
+    @CanIgnoreReturnValue
+    public @Nullable ExpectedValue useValue(byte[] key) {
+        ExpectedValue value = findValue(key);
+        if (value != null) {
+            usedValues.put(new RowKey(key), value);
+        }
+        return value;
+    }
+
+    public boolean hasValueInRange(byte[] from, byte[] to) {
+        return !getChain()
+                .pendingValues
+                .subMap(new RowKey(from), new RowKey(to))
+                .isEmpty();
+    }
+
+    /** Precedes the broadcast of the statement's writeset. */
+    public ChainHeader prepareCommit() {
+        keepsLocks = chains.tryKeepLocks(getChain());
+        return new ChainHeader(List.copyOf(usedValues.values()), keepsLocks);
+    }
+
+    /** Follows that broadcast, and lets the next member execute on the statement's {@code results}. */
+    public void passOn(List<ExpectedValue> results) {
+        if (keepsLocks) {
+            results.forEach(result -> getChain().pendingValues.put(new RowKey(result.key()), result));
+            leaveChain();
+        }
+    }
+
+    /** Follows the outcome of the writeset that {@link #passOn} has followed. */
+    public void endCommit(boolean isCommitted) {
+        if (!isCommitted || !keepsLocks) {
+            chains.endChain(getChain());
+        }
+    }
+
+    /** Ends the statement's wait or turn without a writeset. */
+    public void leaveChain() {
+        chains.removeMember(this);
+    }
+
+    boolean hasTimedOut(long nowNanos) {
+        return nowNanos - startNanos >= timeoutNanos;
+    }
+
+    private Chain getChain() {
+        return requireNonNull(chain);
+    }
+}

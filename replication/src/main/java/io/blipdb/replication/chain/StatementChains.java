@@ -1,0 +1,208 @@
+package io.blipdb.replication.chain;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.Waiter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * This node's {@link Chain}s. A chain queues in the lock table like one autocommit statement, so nodes take turns, and a silent
+ * node loses it in the same way. Certification keeps the data right whatever happens here. Thread-safe.
+ */
+public final class StatementChains {
+    /** With {@link #MAX_DURATION_NANOS}, it bounds the wait of other transactions, and the work that one failure wastes. */
+    private static final int MAX_MEMBER_COUNT = 256;
+
+    private static final long MAX_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The other members go on without one that is active for this long. */
+    private static final long MEMBER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** What has to happen outside the monitor. */
+    private final class Effects implements AutoCloseable {
+        private final CompletionBatch completions = new CompletionBatch();
+        private final List<Chain> startedChains = new ArrayList<>(0);
+        private final List<Chain> endedChains = new ArrayList<>(0);
+
+        @Override
+        public void close() {
+            endedChains.forEach(chain -> lockManager.endTransaction(chain.owner, completions));
+            startedChains.forEach(StatementChains.this::requestLocks);
+            completions.close();
+        }
+    }
+
+    private final LockManager lockManager;
+    private final ContentionTracker contention;
+    private final LongSupplier transactionIds;
+    private final Ticker ticker;
+
+    /** The chains that accept members, by their locks. */
+    private final Map<List<Lock>, Chain> openChains = new LinkedHashMap<>();
+
+    public StatementChains(
+            LockManager lockManager, ContentionTracker contention, LongSupplier transactionIds, Ticker ticker) {
+        this.lockManager = lockManager;
+        this.contention = contention;
+        this.transactionIds = transactionIds;
+        this.ticker = ticker;
+    }
+
+    /** Queues a statement that needs the keys {@code locks}, which are in key order. */
+    public ChainMember joinChain(List<Lock> locks, Executor executor, long timeoutNanos) {
+        var member = new ChainMember(this, new Waiter(executor), ticker.read(), timeoutNanos);
+        boolean hasPredecessor;
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                hasPredecessor = openChains.containsKey(locks);
+                addWaiter(locks, member, effects);
+            }
+        }
+        if (hasPredecessor) {
+            // The lock table does not see this wait.
+            locks.forEach(lock -> contention.recordConflict(lock.key()));
+        }
+        return member;
+    }
+
+    public void onTick() {
+        long nowNanos = ticker.read();
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                for (Chain chain : List.copyOf(openChains.values())) {
+                    for (ChainMember member : chain.removeWaiters(waiter -> waiter.hasTimedOut(nowNanos))) {
+                        effects.completions.addCompletion(
+                                member.waiter,
+                                new TransactionException(
+                                        Reason.LOCK_WAIT_TIMEOUT, "The wait for a row lock has timed out"));
+                    }
+                    if (chain.activeMember == null
+                            ? !chain.hasWaiters()
+                            : nowNanos - chain.activationNanos > MEMBER_TIMEOUT_NANOS) {
+                        endChain(chain, effects);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Precedes the writeset of the active member of {@code chain}. Returns false if that is the last one, which releases the locks. */
+    boolean tryKeepLocks(Chain chain) {
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                if (isOpen(chain) && chain.hasWaiters() && !isExhausted(chain)) {
+                    return true;
+                }
+                closeChain(chain, effects);
+                return false;
+            }
+        }
+    }
+
+    /** Removes a waiting {@code member}, or activates the successor of an active one. */
+    void removeMember(ChainMember member) {
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                Chain chain = requireNonNull(member.chain);
+                if (member.equals(chain.activeMember)) {
+                    activateNextMember(chain, effects);
+                } else if (!chain.removeWaiters(member::equals).isEmpty()
+                        && chain.activeMember == null
+                        && !chain.hasWaiters()) {
+                    endChain(chain, effects);
+                }
+            }
+        }
+    }
+
+    /** Follows the outcome of the last writeset, or the failure of any, which would fail those after it too. */
+    void endChain(Chain chain) {
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                endChain(chain, effects);
+            }
+        }
+    }
+
+    private void addWaiter(List<Lock> locks, ChainMember member, Effects effects) {
+        Chain chain = openChains.get(locks);
+        if (chain == null) {
+            chain = new Chain(locks, new LockOwner(transactionIds.getAsLong(), Runnable::run));
+            chain.owner.setSingleStatement(true);
+            openChains.put(locks, chain);
+            effects.startedChains.add(chain);
+        }
+        chain.addWaiter(member);
+    }
+
+    private void requestLocks(Chain chain) {
+        // The members have timeouts of their own.
+        requireNonNull(lockManager.acquireLocks(
+                        chain.owner, chain.locks, chain.locks, LockPurpose.PROGRESS, Long.MAX_VALUE))
+                .whenComplete((_, failure) -> handleAnswer(chain, failure == null));
+    }
+
+    /** After a refusal, each statement requests its locks by itself, and so gets its own error. */
+    private void handleAnswer(Chain chain, boolean isGranted) {
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                if (isGranted && isOpen(chain)) {
+                    chain.grantNanos = ticker.read();
+                    activateNextMember(chain, effects);
+                } else {
+                    chain.removeWaiters(_ -> true)
+                            .forEach(member -> effects.completions.addCompletion(member.waiter, null));
+                    endChain(chain, effects);
+                }
+            }
+        }
+    }
+
+    private void activateNextMember(Chain chain, Effects effects) {
+        ChainMember next = chain.pollWaiter();
+        chain.activeMember = next;
+        if (next == null) {
+            endChain(chain, effects);
+            return;
+        }
+        chain.activationCount++;
+        chain.activationNanos = ticker.read();
+        next.isActivated = true;
+        effects.completions.addCompletion(next.waiter, null);
+    }
+
+    private boolean isExhausted(Chain chain) {
+        return chain.activationCount >= MAX_MEMBER_COUNT || ticker.read() - chain.grantNanos > MAX_DURATION_NANOS;
+    }
+
+    private boolean isOpen(Chain chain) {
+        return chain.equals(openChains.get(chain.locks));
+    }
+
+    /** The remaining waiters start the next chain. */
+    private void closeChain(Chain chain, Effects effects) {
+        if (openChains.remove(chain.locks, chain)) {
+            chain.removeWaiters(_ -> true).forEach(member -> addWaiter(chain.locks, member, effects));
+        }
+    }
+
+    private void endChain(Chain chain, Effects effects) {
+        closeChain(chain, effects);
+        effects.endedChains.add(chain);
+    }
+}
