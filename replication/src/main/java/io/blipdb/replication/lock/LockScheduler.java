@@ -54,12 +54,12 @@ final class LockScheduler {
     }
 
     void acquireLocks(LockHolder holder, LockCommand.Acquire request) {
-        Lock preemptedLock = findPreemptedLock(holder);
+        Lock updateLock = holder.hasPreemptibleLock() ? holder.getLock(0) : findPreemptedLock(holder);
         cancelWait(holder);
 
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && !holder.hasLocks();
-        acquireEach(holder, capacity.fitRequest(holder, request.locks()), request.releasedLocks(), preemptedLock);
+        acquireEach(holder, capacity.fitRequest(holder, request.locks()), request.releasedLocks(), updateLock);
     }
 
     /** Returns the answer. {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
@@ -127,13 +127,14 @@ final class LockScheduler {
         QueuedRequest request = holder.queuedRequest;
         if (request != null) {
             removeRequest(request);
-            request.awaitedLocks.forEach(lock -> queues.collectUnblocked(lock, grantCandidates));
+            request.awaitedLocks.forEach(lock -> queues.collectUnblocked(lock, request, grantCandidates));
         }
     }
 
     /** Adds a lock that was granted before, without a check for conflicts. */
     void addLock(LockHolder holder, Lock lock) {
         granted.addLock(holder, lock);
+        queues.updateRequest(holder);
         capacity.changeUsage(1, lock.getKeyBytes());
     }
 
@@ -142,9 +143,8 @@ final class LockScheduler {
         capacity.changeUsage(request, 1);
     }
 
-    /** A request for the key of {@code preemptedLock} takes over its position in the queue. */
-    private void acquireEach(
-            LockHolder holder, List<Lock> locks, List<Lock> releasedLocks, @Nullable Lock preemptedLock) {
+    /** A request for the key of {@code updateLock} takes over its position at the head of the queue. */
+    private void acquireEach(LockHolder holder, List<Lock> locks, List<Lock> releasedLocks, @Nullable Lock updateLock) {
         for (int index = 0, endIndex; index < locks.size(); index = endIndex) {
             endIndex = findEndOfGroup(locks, index);
             if (endIndex == index + 1 && tryAcquireLock(holder, locks.get(index))) {
@@ -158,10 +158,9 @@ final class LockScheduler {
                     holder,
                     missingLocks,
                     List.copyOf(locks.subList(endIndex, locks.size())),
-                    preemptedLock != null
+                    updateLock != null
                                     && locks.get(index).end() == null
-                                    && preemptedLock.containsKey(
-                                            locks.get(index).key())
+                                    && updateLock.containsKey(locks.get(index).key())
                             ? QueuedRequest.PREEMPTED_RANK
                             : chooseRank(holder, missingLocks));
             if (rules.isBlocked(request)) {
@@ -346,10 +345,11 @@ final class LockScheduler {
         long oldBytes = holder.getKeyBytes();
         for (int index = 0; index < oldCount; index++) {
             if (queues.mayHaveRequest(holder, index) && isReleased.test(index)) {
-                queues.collectUnblocked(holder.getLock(index), grantCandidates);
+                queues.collectUnblocked(holder.getLock(index), null, grantCandidates);
             }
         }
         granted.removeLocks(holder, isReleased);
+        queues.updateRequest(holder);
         capacity.changeUsage(holder.getLockCount() - oldCount, holder.getKeyBytes() - oldBytes);
     }
 

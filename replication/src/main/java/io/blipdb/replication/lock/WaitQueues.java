@@ -3,29 +3,22 @@ package io.blipdb.replication.lock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the queued requests that overlap a lock, and chooses the position of a new one. */
 final class WaitQueues {
     private static final int FILTER_BITS = 10;
 
-    private record Position(byte[] key, long rank, long arrivalNumber) implements Comparable<Position> {
-        @Override
-        public int compareTo(Position other) {
-            int order = Arrays.compareUnsigned(key, other.key);
-            order = order != 0 ? order : Long.compare(rank, other.rank);
-            return order != 0 ? order : Long.compare(arrivalNumber, other.arrivalNumber);
-        }
-    }
-
-    private final NavigableMap<Position, QueuedRequest> keyRequests = new TreeMap<>();
+    private final NavigableMap<byte[], KeyQueue> queuesByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final int[] keyRequestCountsByHash = new int[1 << FILTER_BITS];
     private final RangeLocks ranges = new RangeLocks();
     private final Set<QueuedRequest> requests = new LinkedHashSet<>();
@@ -39,7 +32,7 @@ final class WaitQueues {
     boolean mayHaveRequest(Lock probe) {
         return probe.end() == null
                 ? mayHaveRequest(probe.keyspaceId(), probe.keyHash())
-                : !keyRequests.isEmpty()
+                : !queuesByKey.isEmpty()
                         || ranges.mayHaveLock(probe.keyspaceId())
                         || probe.resource() == Lock.Resource.GLOBAL;
     }
@@ -59,7 +52,7 @@ final class WaitQueues {
 
     /** Searches the requests whose awaited lock conflicts with {@code probe}, including that of its own transaction. */
     boolean hasConflict(Lock probe, BiPredicate<QueuedRequest, Lock> predicate) {
-        return hasConflict(probe, getKeyRequests(probe), predicate);
+        return hasConflict(probe, null, predicate);
     }
 
     void forEachConflict(Lock probe, Consumer<QueuedRequest> visitor) {
@@ -71,12 +64,22 @@ final class WaitQueues {
 
     /** Returns whether {@code request} waits behind another request. */
     boolean hasPredecessor(QueuedRequest request) {
+        if (request.passesWaiters) {
+            return false;
+        }
         for (Lock lock : request.awaitedLocks) {
-            NavigableMap<Position, QueuedRequest> queue = lock.end() == null
-                    ? keyRequests.subMap(new Position(lock.key(), 0, 0), true, getPosition(request), false)
-                    : getKeyRequests(lock);
-            if (!request.passesWaiters && hasConflict(lock, queue, (other, _) -> request.waitsBehind(other))) {
+            if (ranges.hasConflict(lock, (holder, _) -> request.waitsBehind(requireNonNull(holder.queuedRequest)))) {
                 return true;
+            }
+            for (KeyQueue queue : listQueues(lock)) {
+                for (QueuedRequest other : queue.listIncompatible(lock.mode(), null)) {
+                    if (!request.waitsBehind(other)) {
+                        break;
+                    }
+                    if (other.conflictsWith(lock)) {
+                        return true;
+                    }
+                }
             }
         }
         return false;
@@ -85,21 +88,22 @@ final class WaitQueues {
     /** Visits the requests that wait behind {@code request}. It may omit those that also wait behind a visited one. */
     void forEachSuccessor(QueuedRequest request, Consumer<QueuedRequest> visitor) {
         for (Lock lock : request.awaitedLocks) {
-            NavigableMap<Position, QueuedRequest> queue = getKeyRequests(lock);
-            var _ = hasConflict(
-                    lock, lock.end() == null ? queue.tailMap(getPosition(request), false) : queue, (other, awaited) -> {
-                        if (!other.waitsBehind(request)) {
-                            return false;
-                        }
-                        visitor.accept(other);
-                        return blocksRestOfQueue(awaited, lock);
-                    });
+            var _ = hasConflict(lock, request, (other, awaited) -> {
+                if (!other.waitsBehind(request)) {
+                    return false;
+                }
+                visitor.accept(other);
+                return blocksRestOfQueue(awaited, lock);
+            });
         }
     }
 
-    /** Adds the requests that the end of the granted or awaited {@code lock} may have unblocked to {@code candidates}. */
-    void collectUnblocked(Lock lock, Set<QueuedRequest> candidates) {
-        var _ = hasConflict(lock, (request, awaited) -> {
+    /**
+     * Adds the requests that the end of {@code lock} may have unblocked to {@code candidates}. It was awaited by {@code waiter}, or
+     * granted if that is null.
+     */
+    void collectUnblocked(Lock lock, @Nullable QueuedRequest waiter, Set<QueuedRequest> candidates) {
+        var _ = hasConflict(lock, waiter, (request, awaited) -> {
             candidates.add(request);
             return blocksRestOfQueue(awaited, lock);
         });
@@ -123,15 +127,12 @@ final class WaitQueues {
             follow.accept(requireNonNull(holder.queuedRequest));
             return false;
         });
-        NavigableMap<Position, QueuedRequest> queue = getKeyRequests(lock);
-        if (lock.end() != null) {
-            queue.values().forEach(follow);
-        } else if (!queue.isEmpty()) {
-            follow.accept(queue.firstEntry().getValue());
-            queue.descendingMap().values().stream()
-                    .filter(other -> other.holder.memberId == memberId || other.holder.hasLocks())
-                    .findFirst()
-                    .ifPresent(follow);
+        for (KeyQueue queue : listQueues(lock)) {
+            if (lock.end() == null) {
+                queue.visitImpassable(memberId, follow);
+            } else {
+                queue.visitTails(follow);
+            }
         }
         return rank[0];
     }
@@ -141,11 +142,20 @@ final class WaitQueues {
         requests.add(request);
         for (Lock lock : request.awaitedLocks) {
             if (lock.end() == null) {
-                keyRequests.put(getPosition(request), request);
+                queuesByKey.computeIfAbsent(lock.key(), _ -> new KeyQueue()).addRequest(request);
                 keyRequestCountsByHash[getFilterIndex(lock.keyHash())]++;
             } else {
                 ranges.addLock(request.holder, lock);
             }
+        }
+    }
+
+    /** Follows a change of the locks that {@code holder} holds. */
+    void updateRequest(LockHolder holder) {
+        QueuedRequest request = holder.queuedRequest;
+        if (request != null && request.awaitedLocks.getFirst().end() == null) {
+            requireNonNull(queuesByKey.get(request.awaitedLocks.getFirst().key()))
+                    .updateRequest(request);
         }
     }
 
@@ -157,7 +167,11 @@ final class WaitQueues {
     void removeRequest(QueuedRequest request) {
         for (Lock lock : request.awaitedLocks) {
             if (lock.end() == null) {
-                keyRequests.remove(getPosition(request));
+                KeyQueue queue = requireNonNull(queuesByKey.get(lock.key()));
+                queue.removeRequest(request);
+                if (queue.isEmpty()) {
+                    queuesByKey.remove(lock.key());
+                }
                 keyRequestCountsByHash[getFilterIndex(lock.keyHash())]--;
             } else {
                 ranges.removeLock(request.holder, lock);
@@ -168,39 +182,37 @@ final class WaitQueues {
         request.holder.queuedRequest = null;
     }
 
-    /** It visits the ranges first, and then {@code queue} in order. */
-    private boolean hasConflict(
-            Lock probe, NavigableMap<Position, QueuedRequest> queue, BiPredicate<QueuedRequest, Lock> predicate) {
+    /** It visits the ranges first, and then each key's queue in order, from behind {@code start} if that is not null. */
+    private boolean hasConflict(Lock probe, @Nullable QueuedRequest start, BiPredicate<QueuedRequest, Lock> predicate) {
         if (ranges.hasConflict(probe, (holder, lock) -> predicate.test(requireNonNull(holder.queuedRequest), lock))) {
             return true;
         }
-        for (QueuedRequest request : queue.values()) {
-            Lock lock = request.awaitedLocks.getFirst();
-            if (lock.conflictsWith(probe) && predicate.test(request, lock)) {
-                return true;
+        for (KeyQueue queue : listQueues(probe)) {
+            for (QueuedRequest request : queue.listIncompatible(probe.mode(), start)) {
+                Lock lock = request.awaitedLocks.getFirst();
+                if (lock.conflictsWith(probe) && predicate.test(request, lock)) {
+                    return true;
+                }
             }
         }
         return false;
     }
 
-    private NavigableMap<Position, QueuedRequest> getKeyRequests(Lock probe) {
+    private Collection<KeyQueue> listQueues(Lock probe) {
         byte[] end = probe.end();
-        if (end == null
-                ? keyRequestCountsByHash[getFilterIndex(probe.keyHash())] == 0
-                : probe.flag() == LockFlag.INTENTION) {
-            return Collections.emptyNavigableMap();
+        if (end != null) {
+            return probe.flag() == LockFlag.INTENTION
+                    ? List.of()
+                    : queuesByKey.subMap(probe.key(), end).values();
         }
-        Position limit = end == null ? new Position(probe.key(), Long.MAX_VALUE, 0) : new Position(end, 0, 0);
-        return keyRequests.subMap(new Position(probe.key(), 0, 0), true, limit, false);
+        KeyQueue queue =
+                keyRequestCountsByHash[getFilterIndex(probe.keyHash())] == 0 ? null : queuesByKey.get(probe.key());
+        return queue == null ? List.of() : List.of(queue);
     }
 
     /** Returns whether the later requests that conflict with {@code lock} also conflict with {@code awaited}. */
     private static boolean blocksRestOfQueue(Lock awaited, Lock lock) {
         return awaited.end() == null && awaited.covers(lock);
-    }
-
-    private static Position getPosition(QueuedRequest request) {
-        return new Position(request.awaitedLocks.getFirst().key(), request.rank, request.arrivalNumber);
     }
 
     private static int getFilterIndex(int keyHash) {
