@@ -4,6 +4,7 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockPrefetch;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
@@ -51,6 +52,9 @@ final class PredictedLocks implements LockPrefetch {
     public boolean tryAddStatement() {
         TransactionData predicted = dryRun.getStatements().getData();
         PendingLocks pending = predicted.getStatementLocks().getPending();
+        if (pending.hasUndoneWrites) {
+            predicted.removeUndoneInsertFlags();
+        }
         LockPlan plan = LockPlanner.planLocks(pending, predicted.getPolicy(), null, data.getSettings());
         boolean needsOtherRequest = pending.reservation != null || !pending.immediateLocks.isEmpty();
         predicted.endStatement();
@@ -99,16 +103,25 @@ final class PredictedLocks implements LockPrefetch {
         }
     }
 
-    /** A statement may rely on a range that covers its own locks, so ranges stay. */
+    /** Precedes the request of a statement whose inserts were undone against the prediction. It locks their keys as absent. */
+    void releaseUndoneInserts(PendingLocks pending) {
+        TransactionTable table = data.getTable();
+        List<Lock> undoneLocks = new ArrayList<>();
+        for (Lock lock : SharedLists.concat(pending.writtenKeys, pending.writtenEntries)) {
+            Lock insert = Lock.ofInsert(lock.key());
+            if (table.findWrite(table.getEntry(lock.key())) == null && locks.remove(insert)) {
+                undoneLocks.add(insert);
+            }
+        }
+        manager.releaseUnusedLocks(owner, undoneLocks);
+    }
+
     @Override
     public void releaseUnusedLocks() {
         data.setPredictedLocks(null);
         if (!target.hasEnded()) {
             manager.releaseUnusedLocks(
-                    owner,
-                    locks.stream()
-                            .filter(lock -> lock.end() == null && !isUsed(lock))
-                            .toList());
+                    owner, locks.stream().filter(lock -> !isUsed(lock)).toList());
         }
         locks.clear();
     }
@@ -129,8 +142,19 @@ final class PredictedLocks implements LockPrefetch {
         manager.releaseUnusedLocks(owner, releasedLocks);
     }
 
+    /** A statement may rely on a range that covers its own locks. */
     private boolean isUsed(Lock lock) {
-        return usedKeys.contains(new RowKey(lock.key())) || data.getTable().needsLock(lock);
+        if (usedKeys.contains(new RowKey(lock.key()))) {
+            return true;
+        }
+        if (lock.end() == null) {
+            return data.getTable().needsLock(lock);
+        }
+        return usedKeys.stream().anyMatch(key -> lock.containsKey(key.bytes()))
+                || data.getTable().getAccesses().stream()
+                        .anyMatch(access -> access.kind() != AccessKind.READ
+                                && access.kind() != AccessKind.SNAPSHOT_READ
+                                && lock.containsKey(access.key()));
     }
 
     private void inheritEarlierLocks() {

@@ -231,6 +231,10 @@ final class StatementLocks {
         pending.isAcquiring = true;
         if (pending.hasUndoneWrites) {
             data.removeUndoneInsertFlags();
+            PredictedLocks predictedLocks = data.findPredictedLocks();
+            if (predictedLocks != null) {
+                predictedLocks.releaseUndoneInserts(pending);
+            }
         }
         if (acquisition == null) {
             acquisition = new LockAcquisition(data, this);

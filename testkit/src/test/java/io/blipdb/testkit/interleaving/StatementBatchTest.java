@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -163,7 +162,6 @@ class StatementBatchTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "failed_batch_keeps_later_locks", message = "the error of NOWAIT")
     void failedInsertOfABatchKeepsNoLockOnItsIndexEntry() {
         cluster.executeScript(
                 other,
@@ -178,6 +176,33 @@ class StatementBatchTest {
         assertThat(cluster.tryStatement(other, "SELECT * FROM hold WHERE seat_id = 99 FOR UPDATE NOWAIT"))
                 .as("the error of NOWAIT")
                 .isZero();
+    }
+
+    @Test
+    void failedStatementReleasesOnlyTheRangesOfThoseBehindIt() {
+        cluster.executeStatement(buyer, "BEGIN");
+
+        int errorNumber = cluster.tryStatement(buyer, """
+            SELECT * FROM seat WHERE id < 2 FOR UPDATE; INSERT INTO ticket VALUES (1, 99);
+            DELETE FROM seat WHERE id > 2""");
+
+        assertThat(errorNumber).isEqualTo(1452);
+        cluster.executeStatement(other, "SET innodb_lock_wait_timeout = 1");
+        assertThat(cluster.tryStatement(other, "INSERT INTO seat VALUES (9, 0)"))
+                .isZero();
+        assertThat(cluster.tryStatement(other, "INSERT INTO seat VALUES (0, 0)"))
+                .isEqualTo(1205);
+    }
+
+    @Test
+    void ignoredDuplicatesOfASecondaryKeyShareTheRequest() {
+        cluster.executeScript(buyer, """
+            CREATE TABLE code (id INT PRIMARY KEY, number INT UNIQUE); INSERT INTO code VALUES (1, 1), (2, 2), (3, 3);
+            BEGIN; DELETE FROM seat WHERE id = 4""");
+
+    assertThat(countLockRequests("""
+            INSERT IGNORE INTO code VALUES (11, 1); INSERT IGNORE INTO code VALUES (12, 2);
+            INSERT IGNORE INTO code VALUES (13, 3)""")).isEqualTo(1);
     }
 
     @Test
