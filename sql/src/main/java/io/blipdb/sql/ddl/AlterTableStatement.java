@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl;
 
-import com.google.common.base.Stopwatch;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.table.OutdatedValues;
@@ -87,7 +86,6 @@ final class AlterTableStatement {
         });
         long rowCount = pendingChange
                 .map(change -> {
-                    awaitWeakLocks(name, context);
                     long visitedCount = SchemaChanges.finishChange(
                             context.disableInterruption().transactions(),
                             change.id(),
@@ -97,21 +95,6 @@ final class AlterTableStatement {
                 })
                 .orElse(0L);
         context.sink().setUpdateResult(rowCount, rowCount, 0, "Records: " + rowCount + "  Duplicates: 0  Warnings: 0");
-    }
-
-    /**
-     * A node that has applied a pending counter has sent the weak locks of its earlier ids, and awaits those of later ones. A
-     * blip must not stop the change, so a transaction on a silent node can get error 1213 for its id.
-     */
-    private static void awaitWeakLocks(QualifiedName name, DefinitionContext context) {
-        Table table = context.transactions().cache().getLocalCatalog().findTable(name);
-        if (table != null && SchemaChange.replacesCounter(table)) {
-            Stopwatch stopwatch = Stopwatch.createStarted();
-            var _ = CatalogPropagation.tryAwaitMembers(
-                    context.transactions().manager(),
-                    interval -> context.session().getSession().sleep(interval)
-                            && stopwatch.elapsed().compareTo(CatalogEditor.TABLE_LOCK_TIMEOUT) < 0);
-        }
     }
 
     /** Repeats {@code body} until it gets its table locks. Only the waits count towards the lock wait timeout. */

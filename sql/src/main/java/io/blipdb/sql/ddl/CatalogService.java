@@ -14,10 +14,12 @@ import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.Progress;
+import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.online.LoadProbe;
 import io.blipdb.sql.ddl.online.NodeLoadProbe;
 import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultSink;
@@ -154,7 +156,7 @@ public final class CatalogService implements AutoCloseable {
                 if (!context.isFromSource()
                         && (statement instanceof AccountStatement
                                 || CatalogPropagation.mayHaveChangedPrivileges(manager, initialVersion))) {
-                    CatalogPropagation.awaitMembers(definition);
+                    awaitMembers(definition);
                 }
             }
         };
@@ -179,5 +181,17 @@ public final class CatalogService implements AutoCloseable {
         isClosed = true;
         sealing.close();
         recovery.close();
+    }
+
+    /** Returns once every member of the view has applied the committed statement of {@code context}, or has been evicted. */
+    private static void awaitMembers(DefinitionContext context) {
+        if (!CatalogPropagation.tryAwaitMembers(
+                context.transactions().manager(), context.session().getSession()::sleep)) {
+            // An error would tell the client that the statement had no effect.
+            context.session()
+                    .addWarning(
+                            ErrorCode.QUERY_INTERRUPTED,
+                            "The statement has committed, but was interrupted before every node had applied it");
+        }
     }
 }

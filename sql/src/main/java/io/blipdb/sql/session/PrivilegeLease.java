@@ -3,7 +3,7 @@ package io.blipdb.sql.session;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.ddl.CatalogPropagation;
+import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.session.plan.Plan;
 
 /**

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,24 +90,36 @@ class DefinitionLockTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "auto_increment_reset_passes_silent_node", message = "the error of COMMIT")
     void autoIncrementResetSkipsTheIdOfATransactionOnASilentNode() {
         String insert = "INSERT INTO shop.sale () VALUES ()";
-        cluster.executeScript(holder, "CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY); " + insert);
-        cluster.executeScript(holder, "BEGIN; SELECT * FROM shop.seat FOR UPDATE");
-        cluster.executeStatement(holder, insert);
-        Runnable heal = cluster.isolateNode(0);
+        // The cut must be a blip.
+        try (var blipCluster = new SqlCluster(1, UnaryOperator.identity(), Duration.ofSeconds(10))) {
+            SimulatedConnection inserter = blipCluster.openConnection(0);
+            SimulatedConnection changer = blipCluster.openConnection(1);
+            blipCluster.executeScript(inserter, """
+                    CREATE DATABASE shop; CREATE TABLE shop.seat (id INT PRIMARY KEY);
+                    CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY); %s;
+                    BEGIN; SELECT * FROM shop.seat FOR UPDATE""".formatted(insert));
+            blipCluster.executeStatement(inserter, insert);
+            Runnable heal = blipCluster.isolateNode(0);
 
-        CompletableFuture<Response> reset = other.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 1");
-        cluster.runInRealTime(reset::isDone, Duration.ofSeconds(5));
-        if (reset.isDone()) {
-            cluster.executeStatement(other, insert);
+            CompletableFuture<Response> reset = changer.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 1");
+            blipCluster.runInRealTime(reset::isDone, Duration.ofSeconds(5));
+            if (reset.isDone()) {
+                blipCluster.executeStatement(changer, insert);
+            }
+            heal.run();
+
+            assertThat(blipCluster.tryStatement(inserter, "COMMIT"))
+                    .as("the error of COMMIT")
+                    .isZero();
+            assertThat(blipCluster.awaitResult(reset).errorNumber()).isZero();
+            blipCluster.executeStatement(changer, insert);
+            assertThat(blipCluster
+                            .executeStatement(changer, "SELECT id FROM shop.sale")
+                            .listKeys())
+                    .containsExactly("1", "2", "3");
         }
-        heal.run();
-
-        assertThat(cluster.tryStatement(holder, "COMMIT"))
-                .as("the error of COMMIT")
-                .isZero();
     }
 
     @Test

@@ -200,7 +200,7 @@ class StatementBatchTest {
             CREATE TABLE code (id INT PRIMARY KEY, number INT UNIQUE); INSERT INTO code VALUES (1, 1), (2, 2), (3, 3);
             BEGIN; DELETE FROM seat WHERE id = 4""");
 
-    assertThat(countLockRequests("""
+        assertThat(countLockRequests("""
             INSERT IGNORE INTO code VALUES (11, 1); INSERT IGNORE INTO code VALUES (12, 2);
             INSERT IGNORE INTO code VALUES (13, 3)""")).isEqualTo(1);
     }

@@ -19,9 +19,11 @@ import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.LockedRowsException;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
+import io.blipdb.sql.ddl.edit.RowLockWait;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
@@ -231,6 +233,7 @@ final class SchemaChangeRunner {
     }
 
     private void publishChange(Runnable interruptCheck) {
+        boolean areIdsLocked = tryAwaitWeakLocks();
         endChange(
                 transactions.withInterruptCheck(interruptCheck).withDefaultLockWaitTimeout(),
                 "published",
@@ -243,9 +246,28 @@ final class SchemaChangeRunner {
                         editor.putTable(new Table(change.target()));
                     } else {
                         checkNewNameUnlocked(editor.getOriginalCatalog(), table, change);
+                        if (!areIdsLocked
+                                && SchemaChanges.lowersCounter(
+                                        editor.getTransaction(), table, new Table(change.target()))) {
+                            throw new PendingChangeException();
+                        }
                         SchemaChanges.publishTarget(editor, table, change);
                     }
                     editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
+                });
+    }
+
+    /**
+     * A node that has applied a pending counter has requested the weak locks of its earlier ids, and awaits those of later ones.
+     * Until then it may have ids of which no lock tells, so lowering the counter waits for the end of its blip.
+     */
+    private boolean tryAwaitWeakLocks() {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        return findChangingTables(transactions.cache().getLocalCatalog()).stream()
+                        .noneMatch(SchemaChange::replacesCounter)
+                || CatalogPropagation.tryAwaitMembers(transactions.manager(), interval -> {
+                    Uninterruptibles.sleepUninterruptibly(interval);
+                    return stopwatch.elapsed().compareTo(RowLockWait.POLL_INTERVAL) < 0;
                 });
     }
 

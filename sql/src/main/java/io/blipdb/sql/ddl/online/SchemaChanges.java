@@ -122,7 +122,7 @@ public final class SchemaChanges {
         }
     }
 
-    private static boolean lowersCounter(Transaction transaction, Table source, Table target) {
+    static boolean lowersCounter(Transaction transaction, Table source, Table target) {
         long oldValue = AutoIncrementCounter.readNextValue(transaction, source, LockMode.PLAIN);
         long requestedValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN);
         return Long.compareUnsigned(requestedValue, oldValue) < 0;

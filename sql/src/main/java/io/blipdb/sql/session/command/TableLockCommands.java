@@ -17,7 +17,7 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.catalog.ViewPrivilege;
-import io.blipdb.sql.ddl.CatalogPropagation;
+import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;

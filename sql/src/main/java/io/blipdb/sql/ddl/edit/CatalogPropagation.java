@@ -1,8 +1,7 @@
-package io.blipdb.sql.ddl;
+package io.blipdb.sql.ddl.edit;
 
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogKeys;
-import io.blipdb.sql.error.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -32,16 +31,5 @@ public final class CatalogPropagation {
             }
         }
         return true;
-    }
-
-    /** Returns once every member of the view has applied the committed statement of {@code context}, or has been evicted. */
-    static void awaitMembers(DefinitionContext context) {
-        if (!tryAwaitMembers(context.transactions().manager(), context.session().getSession()::sleep)) {
-            // An error would tell the client that the statement had no effect.
-            context.session()
-                    .addWarning(
-                            ErrorCode.QUERY_INTERRUPTED,
-                            "The statement has committed, but was interrupted before every node had applied it");
-        }
     }
 }
