@@ -27,7 +27,7 @@
   One case is new: `INSERT ... SELECT` reads all rows before its first insert, so a function in the query misses what the triggers write. MySQL gave 2, 3, 4, and BlipDB 2, 2, 2.
   The fix is to insert while the query runs, which needs generated ids without a known row count. They would no longer be consecutive.
   A refusal would also hit the many statements whose function reads other rows or columns than the trigger writes.
-- `program_fails_after_hot_counter`: up to 7 of 9 calls got 1213, although the manual promised none. It now names the transactions that do not run as one statement.
+- `program_fails_after_hot_counter`: up to 7 of 9 calls got 1213, although the manual promised none. It now names the transactions that do not run as one statement. Since fixed: there an increment takes no delta if the programs query a table that they write.
 - A transaction gets 1412 for a procedure that was created after its snapshot. That has no test.
 
 ## Changed tests

@@ -114,6 +114,11 @@ public interface StatementContext extends EvaluationContext {
         return false;
     }
 
+    /** Returns whether an increment has to lock its row instead of being a guarded delta. */
+    default boolean locksCounters() {
+        return false;
+    }
+
     /** Returns how many ids an insert takes at first if it does not know its row count. The value outlives restarts. */
     default long getIdCountEstimate() {
         return 1;

@@ -292,12 +292,7 @@ final class ProgramGrammar implements SqlGrammar<EmbeddedStatement> {
         List<TableReference> tables = syntax instanceof WriteStatement.Update update
                 ? update.tables()
                 : syntax instanceof WriteStatement.Delete delete ? delete.tables() : List.of();
-        for (TableReference table :
-                tables.stream().flatMap(TableReference::streamTables).toList()) {
-            if (table instanceof TableReference.NamedTable named) {
-                references.getWrittenTables().add(named.name());
-            }
-        }
+        references.recordWrite(tables);
     }
 
     private static Statement createQuery(ExpressionNode value) {

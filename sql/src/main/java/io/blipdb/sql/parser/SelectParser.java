@@ -9,6 +9,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.IntroducedLiteral;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.LiteralKind;
+import io.blipdb.sql.parser.tree.ObjectReferences;
 import io.blipdb.sql.parser.tree.QueryBody.NamedWindow;
 import io.blipdb.sql.parser.tree.QueryBody.Select;
 import io.blipdb.sql.parser.tree.SelectItem;
@@ -58,6 +59,10 @@ final class SelectParser {
         List<TableReference> from = tokens.accept("FROM") && !tokens.accept("DUAL")
                 ? TableReferenceParser.parseReferences(tokens)
                 : List.of();
+        ObjectReferences references = tokens.findReferences();
+        if (references != null) {
+            references.recordQuery(from);
+        }
         ExpressionNode where = ExpressionParser.parseClause(tokens, "WHERE");
         boolean withRollup = tokens.isAt(3, "(") && tokens.acceptSequence("GROUP", "BY", "ROLLUP");
         List<ExpressionNode> groupBy = List.of();

@@ -15,6 +15,7 @@ import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.TableName;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -28,6 +29,7 @@ public final class ProgramEffects {
     private final Set<Object> visitedDefinitions = new HashSet<>();
     private final Set<QualifiedName> readTables = new LinkedHashSet<>();
     private final Set<QualifiedName> writtenTables = new LinkedHashSet<>();
+    private final Set<QualifiedName> queriedTables = new HashSet<>();
     private final AccessedObjects accessedObjects = new AccessedObjects();
     private boolean writesData;
     private boolean hasLockingRead;
@@ -80,6 +82,11 @@ public final class ProgramEffects {
         return Sets.union(writtenTables, readTables);
     }
 
+    /** Returns whether a program queries a table that a program writes, or that is one of {@code targets}. */
+    public boolean queriesWrittenTable(List<QualifiedName> targets) {
+        return queriedTables.stream().anyMatch(table -> mayWrite(table) || targets.contains(table));
+    }
+
     public boolean mayWrite(QualifiedName table) {
         return writtenTables.contains(table);
     }
@@ -105,6 +112,7 @@ public final class ProgramEffects {
                     references.getWrittenTables().contains(table),
                     references.getInsertedTables().contains(table));
         }
+        references.getQueriedTables().forEach(name -> queriedTables.add(names.resolveTable(name)));
         references.getFunctions().forEach(name -> addRoutine(ProgramKind.FUNCTION, names.resolveTable(name)));
         references.getProcedures().forEach(name -> addRoutine(ProgramKind.PROCEDURE, names.resolveTable(name)));
     }

@@ -192,6 +192,19 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
         return programs != null && programs.hasRunPrograms();
     }
 
+    /**
+     * A program that reads what it writes, as a count of bookings, would conflict with every concurrent one unless its increment
+     * excludes them. Only a statement that is its whole transaction can be retried without an error.
+     */
+    @Override
+    public boolean locksCounters() {
+        ProcedureCall call = session.findCall();
+        if (state.getTransaction().isAutocommitted() || (call == null && !isInProgram())) {
+            return false;
+        }
+        return (call != null ? call.getPlan() : getPrograms().getRoot().getPlan()).queriesWrittenTableInProgram();
+    }
+
     @Override
     public long getIdCountEstimate() {
         return getPrograms().getIdCountEstimate();

@@ -16,6 +16,7 @@ import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.tree.EmbeddedStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.program.CallPosition;
@@ -76,6 +77,11 @@ final class ProcedureCall extends ForwardingClient {
         this.hasCommitted = hasCommitted;
         step = CallStep.ofSegment(position, false);
         session.setCall(this);
+    }
+
+    /** Returns the plan of the client's CALL. */
+    Plan getPlan() {
+        return request.getPlan();
     }
 
     boolean isFor(StatementRequest other) {

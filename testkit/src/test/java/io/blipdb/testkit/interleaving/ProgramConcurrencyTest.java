@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -104,12 +102,7 @@ class ProgramConcurrencyTest {
     @ParameterizedTest
     @MethodSource("listSales")
     void concurrentBuyersGetEachSeatOnce(Program program, Sale sale) {
-        // The known issue program_fails_after_hot_counter.
-        boolean retriesConflicts = sale == Sale.UPDATE_AND_COUNT;
-
-        assertThat(listViolations(program, sale, retriesConflicts))
-                .as("%s %s", program, sale)
-                .isEmpty();
+        assertThat(listViolations(program, sale)).as("%s %s", program, sale).isEmpty();
     }
 
     @ParameterizedTest
@@ -136,13 +129,6 @@ class ProgramConcurrencyTest {
                         .containsExactly("3");
             }
         }
-    }
-
-    @Test
-    @ExpectedFailure(issue = "program_fails_after_hot_counter", message = "errors .*1213")
-    void callsThatCountAfterAnIncrementGetNoConflict() {
-        assertThat(listViolations(Program.PROCEDURE, Sale.UPDATE_AND_COUNT, false))
-                .isEmpty();
     }
 
     @ParameterizedTest
@@ -251,7 +237,7 @@ class ProgramConcurrencyTest {
                 .hasSize(isCreated && isCommitted ? 1 : 0);
     }
 
-    private List<String> listViolations(Program program, Sale sale, boolean retriesConflicts) {
+    private List<String> listViolations(Program program, Sale sale) {
         cluster.executeStatement(administrator, program.definition.formatted(sale.body));
         List<SimulatedConnection> buyers = openBuyers();
         List<String> violations = new ArrayList<>();
@@ -262,8 +248,7 @@ class ProgramConcurrencyTest {
                 buyers.forEach(buyer -> cluster.executeScript(buyer, settings));
                 for (int gapMicros : List.of(0, 150)) {
                     resetSeats();
-                    List<Integer> errors =
-                            runBuyers(buyers, program, Duration.ofNanos(gapMicros * 1000L), retriesConflicts);
+                    List<Integer> errors = runBuyers(buyers, program, Duration.ofNanos(gapMicros * 1000L));
                     List<String> seats = cluster.executeStatement(
                                     administrator, "SELECT seat FROM booking ORDER BY seat")
                             .listKeys();
@@ -295,22 +280,18 @@ class ProgramConcurrencyTest {
     }
 
     /** Returns the error number of each buyer, or 0. */
-    private List<Integer> runBuyers(
-            List<SimulatedConnection> buyers, Program program, Duration gap, boolean retriesConflicts) {
+    private List<Integer> runBuyers(List<SimulatedConnection> buyers, Program program, Duration gap) {
         List<CompletableFuture<Integer>> errors = new ArrayList<>();
         for (SimulatedConnection buyer : buyers) {
-            errors.add(runSale(buyer, program.invocation.formatted(errors.size()), retriesConflicts));
+            errors.add(runSale(buyer, program.invocation.formatted(errors.size())));
             cluster.runUntil(() -> false, gap);
         }
         return errors.stream().map(cluster::awaitResult).toList();
     }
 
-    private static CompletableFuture<Integer> runSale(SimulatedConnection buyer, String sql, boolean retriesConflicts) {
+    private static CompletableFuture<Integer> runSale(SimulatedConnection buyer, String sql) {
         return buyer.submitStatement(sql)
                 .thenCompose(sale -> buyer.submitStatement(sale.errorNumber() == 0 ? "COMMIT" : "ROLLBACK")
-                        .thenApply(end -> sale.errorNumber() == 0 ? end.errorNumber() : sale.errorNumber()))
-                .thenCompose(error -> retriesConflicts && error == Response.CONFLICT
-                        ? runSale(buyer, sql, true)
-                        : CompletableFuture.completedFuture(error));
+                        .thenApply(end -> sale.errorNumber() == 0 ? end.errorNumber() : sale.errorNumber()));
     }
 }

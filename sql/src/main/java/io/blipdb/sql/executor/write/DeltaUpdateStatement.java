@@ -40,7 +40,9 @@ public record DeltaUpdateStatement(
 
     @Override
     public void execute(StatementContext statement, ResultSink sink) {
-        if (!allowsDelta(statement) || !tryDelta(new WriteContext(statement, false), sink)) {
+        if (statement.locksCounters()
+                || !allowsDelta(statement)
+                || !tryDelta(new WriteContext(statement, false), sink)) {
             ordinaryUpdate.execute(statement, sink);
         }
     }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser.tree;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The names that a stored program or a view uses, as written. The parser fills it, and nothing changes it afterwards. */
@@ -8,6 +9,7 @@ public final class ObjectReferences {
     private final Set<TableName> tables = new LinkedHashSet<>();
     private final Set<TableName> writtenTables = new LinkedHashSet<>();
     private final Set<TableName> insertedTables = new LinkedHashSet<>();
+    private final Set<TableName> queriedTables = new LinkedHashSet<>();
     private final Set<TableName> functions = new LinkedHashSet<>();
     private final Set<TableName> procedures = new LinkedHashSet<>();
     private final Set<String> variables = new LinkedHashSet<>();
@@ -27,6 +29,11 @@ public final class ObjectReferences {
 
     public Set<TableName> getInsertedTables() {
         return insertedTables;
+    }
+
+    /** Returns the tables in the FROM clause of a SELECT. */
+    public Set<TableName> getQueriedTables() {
+        return queriedTables;
     }
 
     /** Returns the names of stored and built-in functions. */
@@ -54,6 +61,22 @@ public final class ObjectReferences {
 
     public boolean hasSkippingRead() {
         return hasSkippingRead;
+    }
+
+    public void recordQuery(List<TableReference> from) {
+        queriedTables.addAll(listNames(from));
+    }
+
+    public void recordWrite(List<TableReference> targets) {
+        writtenTables.addAll(listNames(targets));
+    }
+
+    private static List<TableName> listNames(List<TableReference> references) {
+        return references.stream()
+                .flatMap(TableReference::streamTables)
+                .filter(TableReference.NamedTable.class::isInstance)
+                .map(table -> ((TableReference.NamedTable) table).name())
+                .toList();
     }
 
     public void recordLockingRead(LockingClause clause) {

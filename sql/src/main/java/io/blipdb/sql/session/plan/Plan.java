@@ -176,6 +176,11 @@ public record Plan(
         return syntax instanceof Statement.Call || syntax instanceof Statement.ResumeCall;
     }
 
+    /** Returns whether a stored program of the statement queries a table that the statement or its programs write. */
+    public boolean queriesWrittenTableInProgram() {
+        return executable instanceof ProgramUsingStatement statement && statement.queriesWrittenTable();
+    }
+
     public boolean isDefinition() {
         return getKind() == ExecutableStatement.Kind.DEFINITION;
     }

@@ -7,17 +7,30 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.routine.ProgramEffects;
+import io.blipdb.sql.session.lock.TableUse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that can run stored programs. It declares their effects as its own. */
-record ProgramUsingStatement(ExecutableStatement statement, boolean writesData, boolean generatesIds)
+record ProgramUsingStatement(
+        ExecutableStatement statement, boolean writesData, boolean generatesIds, boolean queriesWrittenTable)
         implements ExecutableStatement {
-    static ExecutableStatement of(ExecutableStatement statement, Statement syntax, @Nullable ProgramEffects effects) {
+    static ExecutableStatement of(
+            ExecutableStatement statement,
+            Statement syntax,
+            @Nullable ProgramEffects effects,
+            List<TableUse> tableUses) {
         // A schema statement has transactions of its own, and EXPLAIN runs nothing.
         return effects == null || syntax instanceof SchemaStatement || syntax instanceof Statement.Explain
                 ? statement
-                : new ProgramUsingStatement(statement, effects.writesData(), effects.generatesIds());
+                : new ProgramUsingStatement(
+                        statement,
+                        effects.writesData(),
+                        effects.generatesIds(),
+                        effects.queriesWrittenTable(tableUses.stream()
+                                .filter(TableUse::exclusive)
+                                .map(TableUse::table)
+                                .toList()));
     }
 
     /** Even a function without tables needs a snapshot, which proves its definition current. */

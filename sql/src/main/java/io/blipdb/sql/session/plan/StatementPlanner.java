@@ -109,7 +109,10 @@ public final class StatementPlanner {
         ExecutableStatement executable;
         try {
             executable = ProgramUsingStatement.of(
-                    createExecutableOrDenyAccess(syntax, context, request), syntax, context.findProgramEffects());
+                    createExecutableOrDenyAccess(syntax, context, request),
+                    syntax,
+                    context.findProgramEffects(),
+                    context.getTableUses());
         } catch (SqlException error) {
             throw ImplicitCommitException.classifyError(error, syntax);
         }
