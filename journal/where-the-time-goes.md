@@ -32,7 +32,7 @@ Ten minutes of peak load are 18 million transactions, which could thus take 180 
 | Closed loop on a small store, 40 s and 72 s | 24,000 and 28,600/s | 3.5 to 4.2 times the time |
 | Closed loop on the large store | 27,300/s in the first minute, and 21,000/s in minutes 3 to 6. From 390 s on, 1.6 million requests got error 1114, with 9 GB of disk reserved for compaction. | 4.8 |
 | Open loop at 18,000/s, between blips | Write p50 85 ms, read p50 19 ms | 4 to 5 |
-| Open loop at 500/s | Write p50 30 ms and p99 60; read p50 6 ms and p99 15 | 1.4 |
+| Open loop at 500/s, for 2 s | Write p50 30 ms and p99 60; read p50 6 ms and p99 15 | 1.4 |
 
 The phases of a request in the first closed loop, in ms. With five machines, the one at 90% is the last.
 
@@ -42,7 +42,7 @@ The phases of a request in the first closed loop, in ms. With five machines, the
 | Barrier: the round | 2 | 7.1 | 7.6 | 29 |
 | Barrier: learning the commit position | 0 | 0.8 | 1.1 | 58 |
 | Barrier: apply | 0.1 | 5.4 | 5.6 | 58 |
-| Until the event loop continues | 0 | 6.4 | 6.5 | 6.9 |
+| Until the event loop continues | 0 | 6.4 | 6.4 | 6.9 |
 | Ordering a writeset | 3 | 13.7 | 13.8 | 43 |
 | Router, tunnel and the event loop's unread input, by difference | 2 | 28 | | |
 | A read at its client: p50; p99 | 4 | 53; 146 | | 58; 184 |
