@@ -88,3 +88,7 @@ Three alternating runs on loopback, with two cores a node. The host withheld muc
 | Closed loop, transactions/s | 10,894; 13,699; 15,083 | 13,420; 18,177; 16,681 |
 | Blip p99 at 8,000/s, sequencer paused for 3 s, ms | 3,158; 1,136; 609 | 3,852; 295; 238 |
 | The same with its zone isolated | 651; 389; 237 | 2,470; 379; 488 |
+
+## Questions for the second run
+
+Do the changes that this table chose gain on separate machines, where the scheduler and the hosts cause the waits? And does read capacity grow with each replica, up to a million reads a second? Twenty replicas of 8 cores do not fit one machine.
