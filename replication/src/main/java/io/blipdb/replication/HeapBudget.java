@@ -49,7 +49,7 @@ public record HeapBudget(long heapBytes) {
         return getShareBytes(2);
     }
 
-    /** The store's write buffers and range cache. */
+    /** The store's range cache. */
     public long getStoreBytes() {
         return getRemainingBytes() / 5 * 2;
     }

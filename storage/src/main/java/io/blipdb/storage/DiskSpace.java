@@ -30,7 +30,7 @@ public record DiskSpace(
     public static final DiskSpace UNLIMITED = new DiskSpace(1L << 60, 0, 1L << 60, 0, State.AMPLE);
 
     private static final long MIN_MARGIN_BYTES = 32L << 20;
-    private static final long MAX_MARGIN_BYTES = 2L << 30;
+    private static final long MAX_MARGIN_BYTES = 3L << 30;
 
     /** The active write buffer and two sealed ones. */
     private static final int PENDING_FLUSH_COUNT = 3;
@@ -41,6 +41,10 @@ public record DiskSpace(
 
     /** Returns the space for what is accepted but not yet in the store: write buffers, their log, and deletions. */
     public long getMarginBytes() {
+        return computeMarginBytes(volumeBytes);
+    }
+
+    public static long computeMarginBytes(long volumeBytes) {
         return Math.clamp(volumeBytes / 16, MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
     }
 

@@ -2,8 +2,8 @@ package io.blipdb.storage;
 
 import java.util.List;
 
-/** A large write that another thread builds while the writer of its {@link Store} continues. It may just be dropped. */
-public interface PreparedWrite {
+/** A large write that another thread builds while the writer of its {@link Store} continues. */
+public interface PreparedWrite extends AutoCloseable {
     /** Adds {@code mutations} behind the earlier ones. One thread at a time may call it. */
     void addMutations(List<Mutation> mutations);
 
@@ -12,4 +12,8 @@ public interface PreparedWrite {
      * have been written since the last flush started.
      */
     void apply();
+
+    /** Frees the mutations unless they were applied. It must be the last call, and is made once. */
+    @Override
+    default void close() {}
 }

@@ -32,7 +32,7 @@ final class WritesetStager {
 
     private static final int SLOW_MEMBER_FACTOR = 2;
 
-    /** One writeset at a time is prepared, which bounds the heap, unless its origin is this late with the trailer. */
+    /** One writeset at a time is prepared, which bounds the memory, unless its origin is this late with the trailer. */
     private static final long TRAILER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Group group;
@@ -65,10 +65,16 @@ final class WritesetStager {
 
     /**
      * Starts the next preparation if {@code writeFactory} has room for it, and passes the context of each local broadcast
-     * whose trailer is due to {@code onTrailerDue}, once.
+     * whose trailer is due to {@code onTrailerDue}, once. The writesets that were taken must have been certified.
      */
     void advanceWritesets(Supplier<@Nullable PreparedWrite> writeFactory, Consumer<Object> onTrailerDue) {
-        stagedWritesets.values().removeIf(staged -> staged.preview.isAbandoned().getAsBoolean());
+        for (var iterator = stagedWritesets.values().iterator(); iterator.hasNext(); ) {
+            StagedWriteset staged = iterator.next();
+            if (staged.isTaken || staged.preview.isAbandoned().getAsBoolean()) {
+                iterator.remove();
+                staged.closeWrite();
+            }
+        }
         boolean mayStart = true;
         for (StagedWriteset staged : stagedWritesets.values()) {
             PreparedWrite write = mayStart && staged.writeset == null ? writeFactory.get() : null;
@@ -86,8 +92,12 @@ final class WritesetStager {
     /** Returns the writeset of a message with {@code trailer} once its preparation ends, or null if that has not started. */
     @Nullable
     Writeset takeWriteset(Delivery.Trailer trailer) {
-        StagedWriteset staged = stagedWritesets.remove(trailer.previewSeqno());
-        return staged == null || staged.writeset == null ? null : staged.writeset.get();
+        StagedWriteset staged = stagedWritesets.get(trailer.previewSeqno());
+        if (staged == null) {
+            return null;
+        }
+        staged.isTaken = true;
+        return staged.writeset == null ? null : staged.writeset.get();
     }
 
     private final class StagedWriteset {
@@ -99,6 +109,8 @@ final class WritesetStager {
         private final CompletableFuture<Long> preparedNanos = new CompletableFuture<>();
 
         private @Nullable Object pendingContext;
+        private @Nullable PreparedWrite preparedWrite;
+        private boolean isTaken;
 
         /** Memoized, so that the apply thread does the work itself rather than wait for a busy executor. */
         private @Nullable Supplier<Writeset> writeset;
@@ -109,6 +121,7 @@ final class WritesetStager {
         }
 
         void startPreparation(PreparedWrite write) {
+            preparedWrite = write;
             Delivery.Message message = preview.message();
             writeset =
                     Suppliers.memoize(() -> Writeset.decode(message.payload()).prepareMutations(write));
@@ -117,6 +130,13 @@ final class WritesetStager {
                         preparedNanos.complete(ticker.read());
                         group.send(message.originId(), Channel.PREVIEWS, Longs.toByteArray(preview.seqno()));
                     });
+        }
+
+        /** The preparation of an abandoned writeset may still be running, so that one is closed at its end. */
+        void closeWrite() {
+            if (preparedWrite != null) {
+                var _ = (isTaken ? CompletableFuture.allOf() : preparedNanos).thenRun(preparedWrite::close);
+            }
         }
 
         boolean isPreparedFor(long durationNanos) {

@@ -95,8 +95,8 @@ final class ApplyBenchmark {
     }
 
     private static Store openStore(Path directory, long memoryBytes, Compression compression) {
-        var settings = new RocksSettings(memoryBytes / 4, Runtime.getRuntime().availableProcessors(), compression);
-        return new BufferedStore(RocksStore.open(directory, settings), memoryBytes / 9);
+        var settings = new RocksSettings(memoryBytes / 7, Runtime.getRuntime().availableProcessors(), compression);
+        return new BufferedStore(RocksStore.open(directory, settings), memoryBytes / 28 * 3, memoryBytes / 14, null);
     }
 
     private static ExecutorService createExecutor(String name, int threadCount) {

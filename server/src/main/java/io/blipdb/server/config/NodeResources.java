@@ -39,12 +39,17 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
         return Math.min(memoryBytes / 3, Runtime.getRuntime().maxMemory() * 3 / 4);
     }
 
-    /** Native memory for the store's block cache and memtables. */
+    /** Native memory for the store's write buffers, block cache and memtables. */
     public long getStoreMemoryBytes() {
         return memoryBytes >= 2L << 30 ? memoryBytes / 4 : memoryBytes / 8;
     }
 
-    /** Heap for the store's write buffers and range cache. */
+    /** The part of {@link #getStoreMemoryBytes} that the write buffers may take. */
+    public long getWriteBufferBytes() {
+        return getStoreMemoryBytes() / 7 * 3;
+    }
+
+    /** Heap for the store's range cache. */
     public long getStoreHeapBytes() {
         return Math.min(memoryBytes / 8, HeapBudget.PROCESS.getStoreBytes());
     }

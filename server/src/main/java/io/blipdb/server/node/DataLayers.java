@@ -91,12 +91,16 @@ final class DataLayers implements Closeable {
 
     /** Opens the store and starts the group at its position. */
     Replica startReplica(GroupRuntime runtime) {
+        long bufferBytes = Math.min(
+                resources.getWriteBufferBytes(),
+                BufferedStore.getMaxNativeBytes(config.dataDirectory().toFile().getTotalSpace()));
         RocksStore diskStore = RocksStore.open(
                 storeDirectory,
-                new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()),
+                new RocksSettings(
+                        resources.getStoreMemoryBytes() - bufferBytes, resources.coreCount(), config.compression()),
                 ballast::adjustTo);
         spaceCheck = diskStore::checkDiskSpace;
-        var store = new BufferedStore(diskStore, resources.getStoreHeapBytes(), storeDirectory);
+        var store = new BufferedStore(diskStore, bufferBytes, resources.getStoreHeapBytes(), storeDirectory);
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));

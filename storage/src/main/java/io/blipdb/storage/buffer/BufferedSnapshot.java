@@ -29,7 +29,36 @@ final class BufferedSnapshot implements StoreSnapshot {
 
     @Override
     public byte @Nullable [] get(byte[] key, boolean cacheOnly) {
-        return stack.findValue(SearchKey.of(key), cacheOnly);
+        while (true) {
+            LayerStack current = stack;
+            try {
+                return current.findValue(SearchKey.of(key), cacheOnly);
+            } catch (IllegalStateException failure) {
+                checkLayerWasRemoved(current.layers().length, failure);
+            }
+        }
+    }
+
+    /** See {@link LayerStack#countBufferedKeys}. */
+    long countBufferedKeys(SearchKey from, SearchKey to) {
+        while (true) {
+            LayerStack current = stack;
+            try {
+                return current.countBufferedKeys(from, to);
+            } catch (IllegalStateException failure) {
+                checkLayerWasRemoved(current.layers().length, failure);
+            }
+        }
+    }
+
+    /**
+     * Throws {@code failure}, of a read that began with {@code layerCount} layers, unless a drain has removed one since.
+     * That closes the layer's buffer, and the read must be repeated with the remaining layers.
+     */
+    void checkLayerWasRemoved(int layerCount, IllegalStateException failure) {
+        if (stack.layers().length == layerCount) {
+            throw failure;
+        }
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.blipdb.storage.buffer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
-import com.google.common.primitives.Longs;
 import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
@@ -30,14 +30,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
+ * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only memory. A flush
  * seals the buffer, and a background thread, the only writer of the backing store, drains it there in key order.
  * Between drains the backing store is constant, so its cache needs no invalidation. See
  * {@code journal/storage-engine.md}.
  */
 public final class BufferedStore implements Store {
-    private static final long MAX_BUFFER_BYTES = 160 << 20;
     private static final int BUFFER_COUNT = 3;
+
+    /** The last chunk of a buffer's entries, and that of its trie, are partly unused. */
+    private static final int PARTIAL_CHUNK_COUNT = 2;
 
     /** Three buffers and their log entries must fit in the margin, with room to spare for deletions. */
     private static final int BUFFERS_PER_DISK_MARGIN = 10;
@@ -48,6 +50,7 @@ public final class BufferedStore implements Store {
     private static final int EXACT_KEY_COUNT = 2048;
 
     private final Store backingStore;
+    private final ChunkPool pool;
     private final long bufferCapacityBytes;
     private final long cacheCapacityBytes;
     private final long spillThresholdBytes;
@@ -74,29 +77,48 @@ public final class BufferedStore implements Store {
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
     private volatile CompletableFuture<?> latestDrain = previousDrain;
 
-    /** Keeps every buffer on the heap, whatever its size. */
-    public BufferedStore(Store backingStore, long heapBytes) {
-        this(backingStore, heapBytes, null);
+    /** Gives half of {@code memoryBytes} to the buffers and half to the cache, and keeps a buffer of any size in memory. */
+    public BufferedStore(Store backingStore, long memoryBytes) {
+        this(backingStore, memoryBytes / 2, memoryBytes / 2, null);
     }
 
     /**
-     * Takes ownership of {@code backingStore}. At most half of {@code heapBytes} is for the active buffer and two sealed
-     * ones, and the rest for the cache. A buffer that outgrows even the largest transaction
-     * keeps its further values in {@code spillDirectory}.
+     * Takes ownership of {@code backingStore}. {@code nativeBytes} are for the active buffer and two sealed ones, and
+     * {@code heapBytes} for the cache. A buffer that outgrows even the largest transaction keeps its further values in
+     * {@code spillDirectory}.
      */
-    public BufferedStore(Store backingStore, long heapBytes, @Nullable Path spillDirectory) {
-        checkArgument(heapBytes > 0, "heapBytes must be positive, but is %s", heapBytes);
+    public BufferedStore(Store backingStore, long nativeBytes, long heapBytes, @Nullable Path spillDirectory) {
+        checkArgument(
+                nativeBytes > 0 && heapBytes > 0,
+                "nativeBytes (%s) and heapBytes (%s) must be positive",
+                nativeBytes,
+                heapBytes);
         this.backingStore = backingStore;
-        this.bufferCapacityBytes = Longs.min(
-                heapBytes / 2 / BUFFER_COUNT,
-                backingStore.getDiskSpace().getMarginBytes() / BUFFERS_PER_DISK_MARGIN,
-                MAX_BUFFER_BYTES);
-        this.cacheCapacityBytes = heapBytes - BUFFER_COUNT * bufferCapacityBytes;
-        this.spillThresholdBytes = heapBytes / 3 * 2;
+        this.bufferCapacityBytes = Math.min(
+                nativeBytes / BUFFER_COUNT,
+                getMaxBufferBytes(backingStore.getDiskSpace().volumeBytes()));
+        this.pool =
+                new ChunkPool(BUFFER_COUNT * (int) (bufferCapacityBytes / ChunkPool.CHUNK_BYTES + PARTIAL_CHUNK_COUNT));
+        this.cacheCapacityBytes = heapBytes;
+        this.spillThresholdBytes = Math.max(heapBytes / 3 * 2, 2 * bufferCapacityBytes);
         this.spillDirectory = spillDirectory;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
         this.buffer = createBuffer();
         this.registry = createRegistry();
+    }
+
+    /** Returns the most native memory that the buffers of a store on a volume of {@code volumeBytes} use. */
+    public static long getMaxNativeBytes(long volumeBytes) {
+        return BUFFER_COUNT * getMaxBufferBytes(volumeBytes);
+    }
+
+    private static long getMaxBufferBytes(long volumeBytes) {
+        return DiskSpace.computeMarginBytes(volumeBytes) / BUFFERS_PER_DISK_MARGIN;
+    }
+
+    @VisibleForTesting
+    int getUsedChunkCount() {
+        return pool.getUsedChunkCount();
     }
 
     @Override
@@ -165,7 +187,7 @@ public final class BufferedStore implements Store {
         WriteBuffer sealed = buffer;
         preparedBytes = 0;
         if (isOversized(sealed)) {
-            // A large transaction has taken more than the buffer's share of the heap.
+            // A large transaction has taken more than the buffer's share of memory.
             pacer.disablePacing();
             awaitDrain(latestDrain);
         }
@@ -213,7 +235,7 @@ public final class BufferedStore implements Store {
                 }
                 sampleBytes += cursor.getKey().length + cursor.getValue().length;
             }
-            long bufferedCount = snapshot.getStack().countBufferedKeys(SearchKey.of(from), SearchKey.of(to));
+            long bufferedCount = snapshot.countBufferedKeys(SearchKey.of(from), SearchKey.of(to));
             long keyCount = Math.max(
                     EXACT_KEY_COUNT,
                     bufferedCount + backingStore.estimateSize(from, to).keyCount());
@@ -258,7 +280,8 @@ public final class BufferedStore implements Store {
     }
 
     private WriteBuffer createBuffer() {
-        return new WriteBuffer(spillDirectory == null ? null : new SpillFile(spillDirectory, spillThresholdBytes));
+        return new WriteBuffer(
+                pool, spillDirectory == null ? null : new SpillFile(spillDirectory, spillThresholdBytes));
     }
 
     private boolean isOversized(WriteBuffer measured) {
@@ -296,6 +319,7 @@ public final class BufferedStore implements Store {
         pacer.delayStartUntil(() -> registry.listOldestBufferVersions().size() == 1);
         var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions(), pacer);
         registry.removeOldestBuffer(drain.writeStages(registry.getBase(), recoveryPoint));
+        sealed.close();
         drainedSeqno = recoveryPoint.seqno();
     }
 
@@ -315,6 +339,7 @@ public final class BufferedStore implements Store {
     /** A buffer that takes the place of the empty active one. */
     private final class PreparedBuffer implements PreparedWrite {
         private final WriteBuffer prepared = createBuffer();
+        private boolean isApplied;
 
         @Override
         public void addMutations(List<Mutation> mutations) {
@@ -326,12 +351,20 @@ public final class BufferedStore implements Store {
         @Override
         public void apply() {
             checkState(buffer.getVersion() == 0, "A prepared write must directly follow a flush");
+            isApplied = true;
             buffer = prepared;
             preparedBytes = prepared.getSizeBytes();
             activeBytes.set(preparedBytes);
             registry.replaceEmptyBuffer(prepared);
             if (preparedBytes >= flushThresholdBytes && wouldFlushWait()) {
                 latestPacer.disablePacing();
+            }
+        }
+
+        @Override
+        public void close() {
+            if (!isApplied) {
+                prepared.close();
             }
         }
     }

@@ -1,12 +1,15 @@
 package io.blipdb.storage.buffer;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.index.SearchKey;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One version of a key in an {@link EntryArena}: the previous version's address, two lengths, the key and the value.
  * In place of a value that is in {@code spillFile}, it has the position and length there.
  */
-record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final VarHandle INT_VIEW =
-            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
+    private static final ValueLayout.OfLong KEY_WORD = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int KEY_LENGTH_OFFSET = 8;
     private static final int VALUE_LENGTH_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
@@ -40,23 +40,24 @@ record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
 
     void writeSpilledPut(Mutation.Put put, long previousAddress) {
         writeKey(put.key(), previousAddress);
-        INT_VIEW.set(chunk, offset + VALUE_LENGTH_OFFSET, SPILLED_LENGTH);
-        LONG_VIEW.set(chunk, getValueOffset(), requireNonNull(spillFile).appendValue(put));
-        INT_VIEW.set(chunk, getValueOffset() + Long.BYTES, put.length());
+        chunk.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, SPILLED_LENGTH);
+        chunk.set(
+                JAVA_LONG_UNALIGNED, getValueOffset(), requireNonNull(spillFile).appendValue(put));
+        chunk.set(JAVA_INT_UNALIGNED, getValueOffset() + Long.BYTES, put.length());
     }
 
     void writeMutation(Mutation mutation, long previousAddress) {
         writeKey(mutation.key(), previousAddress);
         if (mutation instanceof Mutation.Put put) {
-            INT_VIEW.set(chunk, offset + VALUE_LENGTH_OFFSET, put.length());
-            System.arraycopy(put.buffer(), put.offset(), chunk, getValueOffset(), put.length());
+            chunk.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, put.length());
+            MemorySegment.copy(put.buffer(), put.offset(), chunk, JAVA_BYTE, getValueOffset(), put.length());
         } else {
-            INT_VIEW.set(chunk, offset + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
+            chunk.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
         }
     }
 
     long getPreviousAddress() {
-        return (long) LONG_VIEW.get(chunk, offset);
+        return chunk.get(JAVA_LONG_UNALIGNED, offset);
     }
 
     int getSizeBytes() {
@@ -87,8 +88,7 @@ record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
         int keyLength = getKeyLength();
         int commonLength = Math.min(keyLength, key.length);
         for (int index = 0; index < commonLength; index += Long.BYTES) {
-            long difference = SearchKey.readPaddedLong(chunk, offset + HEADER_BYTES + index)
-                    ^ SearchKey.readPaddedLong(key, index);
+            long difference = chunk.get(KEY_WORD, offset + HEADER_BYTES + index) ^ SearchKey.readPaddedLong(key, index);
             int mismatchIndex = index + Long.numberOfLeadingZeros(difference) / Byte.SIZE;
             if (difference != 0 && mismatchIndex < commonLength) {
                 return mismatchIndex;
@@ -99,26 +99,26 @@ record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
 
     /** Returns an unsigned byte of the key, or -1 beyond its end. */
     int getKeyByte(int index) {
-        return index < getKeyLength() ? chunk[offset + HEADER_BYTES + index] & 0xFF : -1;
+        return index < getKeyLength() ? readByte(offset + HEADER_BYTES + index) & 0xFF : -1;
     }
 
     /** Loads the header and a short key into the CPU cache. The caller must store the meaningless result. */
     int prefetchKey() {
-        return chunk[offset] + chunk[Math.min(offset + SHORT_ENTRY_BYTES, chunk.length) - 1];
+        return readByte(offset) + readByte(Math.min(offset + SHORT_ENTRY_BYTES, ChunkPool.CHUNK_BYTES) - 1);
     }
 
     /** Loads the rest of the entry, as far as the CPU's own prefetcher would not. The caller must store the result. */
     int prefetchValue() {
         int endOffset = offset + Math.min(getSizeBytes(), MAX_PREFETCHED_BYTES);
-        int sum = chunk[endOffset - 1];
+        int sum = readByte(endOffset - 1);
         for (int index = offset + CACHE_LINE_BYTES; index < endOffset; index += CACHE_LINE_BYTES) {
-            sum += chunk[index];
+            sum += readByte(index);
         }
         return sum;
     }
 
     byte[] copyKey() {
-        return Arrays.copyOfRange(chunk, offset + HEADER_BYTES, getValueOffset());
+        return copyBytes(offset + HEADER_BYTES, getKeyLength());
     }
 
     byte[] copyValue() {
@@ -130,33 +130,38 @@ record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
     }
 
     Mutation toMutation() {
-        if (isSpilled()) {
-            return new Mutation.Put(copyKey(), copyValue());
-        }
-        return isTombstone()
-                ? new Mutation.Delete(copyKey())
-                : new Mutation.Put(copyKey(), chunk, getValueOffset(), getValueLength());
+        return isTombstone() ? new Mutation.Delete(copyKey()) : new Mutation.Put(copyKey(), copyValue());
     }
 
     private byte[] copyValue(int length) {
         int valueOffset = getValueOffset();
         return isSpilled()
-                ? requireNonNull(spillFile).readValue((long) LONG_VIEW.get(chunk, valueOffset), length)
-                : Arrays.copyOfRange(chunk, valueOffset, valueOffset + length);
+                ? requireNonNull(spillFile).readValue(chunk.get(JAVA_LONG_UNALIGNED, valueOffset), length)
+                : copyBytes(valueOffset, length);
+    }
+
+    private byte[] copyBytes(int startOffset, int length) {
+        byte[] bytes = new byte[length];
+        MemorySegment.copy(chunk, JAVA_BYTE, startOffset, bytes, 0, length);
+        return bytes;
+    }
+
+    private byte readByte(int byteOffset) {
+        return chunk.get(JAVA_BYTE, byteOffset);
     }
 
     private void writeKey(byte[] key, long previousAddress) {
-        LONG_VIEW.set(chunk, offset, previousAddress);
-        INT_VIEW.set(chunk, offset + KEY_LENGTH_OFFSET, key.length);
-        System.arraycopy(key, 0, chunk, offset + HEADER_BYTES, key.length);
+        chunk.set(JAVA_LONG_UNALIGNED, offset, previousAddress);
+        chunk.set(JAVA_INT_UNALIGNED, offset + KEY_LENGTH_OFFSET, key.length);
+        MemorySegment.copy(key, 0, chunk, JAVA_BYTE, offset + HEADER_BYTES, key.length);
     }
 
     private int getSpilledLength() {
-        return (int) INT_VIEW.get(chunk, getValueOffset() + Long.BYTES);
+        return chunk.get(JAVA_INT_UNALIGNED, getValueOffset() + Long.BYTES);
     }
 
     private int getKeyLength() {
-        return (int) INT_VIEW.get(chunk, offset + KEY_LENGTH_OFFSET);
+        return chunk.get(JAVA_INT_UNALIGNED, offset + KEY_LENGTH_OFFSET);
     }
 
     private int getValueOffset() {
@@ -164,6 +169,6 @@ record Entry(byte[] chunk, int offset, @Nullable SpillFile spillFile) {
     }
 
     private int getValueLength() {
-        return (int) INT_VIEW.get(chunk, offset + VALUE_LENGTH_OFFSET);
+        return chunk.get(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET);
     }
 }

@@ -1,35 +1,37 @@
 package io.blipdb.storage.buffer;
 
 import io.blipdb.storage.Mutation;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores entries consecutively in large arrays, which the garbage collector need not trace. Addresses increase, so an
+ * Stores entries consecutively in chunks of native memory. Addresses increase, so an
  * address is also a version. One thread appends; others may read any entry whose address was safely published.
  */
 final class EntryArena {
     /** Precedes every address. */
     static final long NO_ADDRESS = -1;
 
-    private static final int OFFSET_BITS = 18;
+    private static final int OFFSET_BITS = ChunkPool.CHUNK_SHIFT;
 
-    /**
-     * ZGC puts objects above 256 KiB in pages of 32 MiB, one for each age. Those stay mostly empty, so every collection
-     * would copy them again (journal/tail-latency.md).
-     */
-    private static final int CHUNK_BYTES = 255 << 10;
+    /** Keys are compared in whole words, which may extend beyond the last entry of a chunk. */
+    private static final int PADDING_BYTES = Long.BYTES;
 
+    private static final int CHUNK_BYTES = ChunkPool.CHUNK_BYTES - PADDING_BYTES;
+
+    private final BufferMemory memory;
     private final @Nullable SpillFile spillFile;
-    private volatile byte[][] chunks = new byte[16][];
+    private volatile MemorySegment[] chunks = new MemorySegment[16];
     private int chunkCount;
     private long endAddress;
     private long sizeBytes;
     private long spilledBytes;
     private int freeBytes;
 
-    /** Without a {@code spillFile}, all values stay on the heap. */
-    EntryArena(@Nullable SpillFile spillFile) {
+    /** Without a {@code spillFile}, all values stay in memory. */
+    EntryArena(BufferMemory memory, @Nullable SpillFile spillFile) {
+        this.memory = memory;
         this.spillFile = spillFile;
     }
 
@@ -78,8 +80,8 @@ final class EntryArena {
     }
 
     private void addChunk(int chunkBytes) {
-        byte[][] table = chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkCount);
-        table[chunkCount++] = new byte[chunkBytes];
+        MemorySegment[] table = chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkCount);
+        table[chunkCount++] = memory.allocateChunk((long) chunkBytes + PADDING_BYTES);
         chunks = table;
         sizeBytes += chunkBytes;
     }

@@ -4,7 +4,6 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.index.SearchKey;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -27,11 +26,8 @@ final class KeyTrie {
     /** The number of keys whose searches overlap their CPU cache misses. */
     private static final int GROUP_SIZE = 64;
 
-    /** Keeps a chunk below 256 KiB, the limit of ZGC's small pages. */
-    private static final int CHUNK_SHIFT = 14;
-
-    private static final int WORDS_PER_CHUNK = 1 << CHUNK_SHIFT;
-    private static final int ROOT_SLOT = 0;
+    /** Stands for {@link #root}. */
+    private static final int ROOT_SLOT = -1;
 
     // A pointer to a node is negative. It holds the position, and in its low half the index of an occupied slot.
     // A leaf is positive. It holds a fingerprint of the key, and the entry's address.
@@ -39,8 +35,10 @@ final class KeyTrie {
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
     private final EntryArena arena;
-    private volatile long[][] chunks = {new long[WORDS_PER_CHUNK]};
-    private int wordCount = SLOT_COUNT;
+    private final SlotArray slots;
+
+    /** An empty trie has no memory, so it can be read even after its buffer is closed. */
+    private volatile long root;
 
     // The state of the searches of one group, by the key's index in it. Only the writer uses them.
     private final byte[][] groupKeys = new byte[GROUP_SIZE][];
@@ -52,7 +50,8 @@ final class KeyTrie {
     private final int[] activeSlots = new int[GROUP_SIZE];
     private final long[] loadedWords = new long[GROUP_SIZE];
 
-    KeyTrie(EntryArena arena) {
+    KeyTrie(BufferMemory memory, EntryArena arena) {
+        this.slots = new SlotArray(memory);
         this.arena = arena;
     }
 
@@ -84,15 +83,15 @@ final class KeyTrie {
     }
 
     long getSizeBytes() {
-        return (long) wordCount * Long.BYTES;
+        return slots.getSizeBytes();
     }
 
     long getRoot() {
-        return readSlot(ROOT_SLOT);
+        return root;
     }
 
     long getChild(long node, int symbol) {
-        return readSlot(getFirstSlot(node) + symbol);
+        return slots.readSlot(getFirstSlot(node) + symbol);
     }
 
     Entry getEntry(long leaf) {
@@ -103,7 +102,7 @@ final class KeyTrie {
     long findAddress(byte[] key) {
         long pointer = getRoot();
         while (isNode(pointer)) {
-            pointer = readSlot(selectSlot(pointer, key));
+            pointer = slots.readSlot(selectSlot(pointer, key));
         }
         return (pointer & ~ADDRESS_MASK) == createLeaf(key, 0)
                         && getEntry(pointer).findMismatchIndex(key) < 0
@@ -115,8 +114,8 @@ final class KeyTrie {
     long findClosestLeaf(long pointer, byte[] key) {
         long current = pointer;
         while (isNode(current)) {
-            long child = readSlot(selectSlot(current, key));
-            current = child != EMPTY ? child : readSlot((int) current);
+            long child = slots.readSlot(selectSlot(current, key));
+            current = child != EMPTY ? child : slots.readSlot((int) current);
         }
         return current;
     }
@@ -167,8 +166,7 @@ final class KeyTrie {
 
     /** Moves all keys down one level at a time. The loads have a loop of their own, where no branch waits for them. */
     private void findClosestLeaves(int keyCount) {
-        long root = getRoot();
-        long[][] table = chunks;
+
         Arrays.fill(groupPointers, 0, keyCount, root);
         Arrays.fill(groupParents, 0, keyCount, EMPTY);
         int activeCount = isNode(root) ? keyCount : 0;
@@ -177,10 +175,7 @@ final class KeyTrie {
             activeSlots[index] = selectSlot(root, groupKeys[index]);
         }
         while (activeCount > 0) {
-            for (int rank = 0; rank < activeCount; rank++) {
-                int slot = activeSlots[rank];
-                loadedWords[rank] = table[slot >>> CHUNK_SHIFT][slot & (WORDS_PER_CHUNK - 1)];
-            }
+            slots.readSlots(activeSlots, activeCount, loadedWords);
             activeCount = advanceSearches(activeCount);
         }
         for (int index = 0; index < keyCount && root != EMPTY; index++) {
@@ -218,7 +213,7 @@ final class KeyTrie {
             slot = selectSlot(parent, key);
             closest = getPosition(parent) == position ? EMPTY : candidate;
         }
-        long pointer = readSlot(slot);
+        long pointer = slot == ROOT_SLOT ? root : slots.readSlot(slot);
         while (pointer != EMPTY) {
             if (closest == EMPTY) {
                 closest = findClosestLeaf(pointer, key);
@@ -226,7 +221,7 @@ final class KeyTrie {
             }
             while (isNode(pointer) && getPosition(pointer) < position) {
                 slot = selectSlot(pointer, key);
-                pointer = readSlot(slot);
+                pointer = slots.readSlot(slot);
             }
             if (position == NO_MISMATCH) {
                 writeSlot(slot, (pointer & ~ADDRESS_MASK) | arena.addEntry(mutation, getAddress(pointer)));
@@ -240,40 +235,29 @@ final class KeyTrie {
                 return;
             }
             slot = selectSlot(pointer, key);
-            pointer = readSlot(slot);
+            pointer = slots.readSlot(slot);
             closest = EMPTY;
         }
         writeSlot(slot, createLeaf(key, arena.addEntry(mutation, NO_ADDRESS)));
     }
 
     private long createNode(int position, int occupiedSymbol) {
-        int firstSlot = wordCount;
-        wordCount = Math.addExact(wordCount, SLOT_COUNT);
-        if (firstSlot % WORDS_PER_CHUNK == 0) {
-            long[][] extended = Arrays.copyOf(chunks, chunks.length + 1);
-            extended[extended.length - 1] = new long[WORDS_PER_CHUNK];
-            chunks = extended;
-        }
+        int firstSlot = slots.addNode();
         return Long.MIN_VALUE | ((long) position << Integer.SIZE) | (firstSlot + occupiedSymbol);
     }
 
     /** Loads a node into the CPU cache, and ignores a leaf without a branch. The caller must store the result. */
     private long prefetchNode(long pointer) {
         int slot = getFirstSlot(pointer) & (int) (pointer >> (Long.SIZE - 1));
-        long[] words = chunks[slot >>> CHUNK_SHIFT];
-        int offset = slot & (WORDS_PER_CHUNK - 1);
-        return words[offset] + words[offset + SLOT_COUNT / 2] + words[offset + SLOT_COUNT - 1];
-    }
-
-    private long readSlot(int slot) {
-        long pointer = chunks[slot >>> CHUNK_SHIFT][slot & (WORDS_PER_CHUNK - 1)];
-        VarHandle.acquireFence();
-        return pointer;
+        return slots.readSlot(slot) + slots.readSlot(slot + SLOT_COUNT - 1);
     }
 
     private void writeSlot(int slot, long pointer) {
-        VarHandle.releaseFence();
-        chunks[slot >>> CHUNK_SHIFT][slot & (WORDS_PER_CHUNK - 1)] = pointer;
+        if (slot == ROOT_SLOT) {
+            root = pointer;
+        } else {
+            slots.writeSlot(slot, pointer);
+        }
     }
 
     /** The fingerprint saves most searches for an absent key the load of an entry. */

@@ -34,8 +34,11 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
     private @Nullable LayerCursor newestLayer;
     private int layerCount;
 
-    /** Set during a step, and from a skip to the next step, when {@code key} is outdated and the cursor cannot reopen. */
-    private @Nullable LayerStack pinnedStack;
+    /** Set during a step. */
+    private @Nullable LayerStack currentStack;
+
+    /** The entries that were skipped after {@code key}, which a reopened cursor must pass again. */
+    private int skippedCount;
 
     /** A shorter run is not recorded, so that a long scan does not replace all gaps. */
     private long minRecordedKeyCount = MIN_GAP_KEY_COUNT;
@@ -64,10 +67,10 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
         if (exhausted) {
             return false;
         }
-        LayerStack stack = pinnedStack == null ? snapshot.getStack() : pinnedStack;
-        pinnedStack = stack;
-        key = findNextKey(stack);
-        pinnedStack = null;
+        LayerStack stack = snapshot.getStack();
+        while (!tryStep(stack)) {
+            stack = snapshot.getStack();
+        }
         exhausted = key == null;
         if (!exhausted) {
             entryCount++;
@@ -84,20 +87,30 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
         if (exhausted || reverse || baseCursor == null || stack.layers().length != layerCount) {
             return 0;
         }
-        pinnedStack = stack;
-        int skipCount = LayerCursor.skipEntries(newestLayer, baseCursor, stack.layers(), bound, maxCount);
-        hasSkippedEntries |= skipCount > 0;
-        entryCount += skipCount;
-        return skipCount;
+        try {
+            int skipCount = LayerCursor.skipEntries(newestLayer, baseCursor, stack.layers(), bound, maxCount);
+            hasSkippedEntries |= skipCount > 0;
+            entryCount += skipCount;
+            skippedCount += skipCount;
+            return skipCount;
+        } catch (IllegalStateException failure) {
+            snapshot.checkLayerWasRemoved(layerCount, failure);
+            return 0;
+        }
     }
 
     @Override
     public OptionalLong findEntryCount() {
         recordsCount = true;
         LayerStack stack = snapshot.getStack();
-        return stack.layers().length == 0
-                ? OptionalLong.empty()
-                : stack.layers()[0].buffer().getRangeCounts().findCount(from, to, stack, cacheOnly);
+        try {
+            return stack.layers().length == 0
+                    ? OptionalLong.empty()
+                    : stack.layers()[0].buffer().getRangeCounts().findCount(from, to, stack, cacheOnly);
+        } catch (IllegalStateException failure) {
+            snapshot.checkLayerWasRemoved(stack.layers().length, failure);
+            return OptionalLong.empty();
+        }
     }
 
     @Override
@@ -108,14 +121,12 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
 
     @Override
     public byte[] getValue() {
-        checkState(!exhausted && baseCursor != null, NOT_POSITIONED);
-        return LayerCursor.readValue(newestLayer, baseCursor, false);
+        return readValue(false);
     }
 
     @Override
     public byte[] getValuePrefix() {
-        checkState(!exhausted && baseCursor != null, NOT_POSITIONED);
-        return LayerCursor.readValue(newestLayer, baseCursor, true);
+        return readValue(true);
     }
 
     @Override
@@ -137,11 +148,41 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
         }
     }
 
+    private byte[] readValue(boolean prefixOnly) {
+        checkState(!exhausted && baseCursor != null, NOT_POSITIONED);
+        try {
+            return LayerCursor.readValue(newestLayer, baseCursor, prefixOnly);
+        } catch (IllegalStateException failure) {
+            snapshot.checkLayerWasRemoved(layerCount, failure);
+            return requireNonNull(snapshot.get(getKey(), cacheOnly));
+        }
+    }
+
+    /** Returns false if a drain has closed a buffer of {@code stack}. {@code key} is then still a position to reopen at. */
+    private boolean tryStep(LayerStack stack) {
+        currentStack = stack;
+        try {
+            if (stack.layers().length != layerCount) {
+                for (; skippedCount > 0; skippedCount--) {
+                    key = requireNonNull(findNextKey(stack));
+                }
+            }
+            key = findNextKey(stack);
+            skippedCount = 0;
+            return true;
+        } catch (IllegalStateException failure) {
+            snapshot.checkLayerWasRemoved(stack.layers().length, failure);
+            return false;
+        } finally {
+            currentStack = null;
+        }
+    }
+
     private byte @Nullable [] findNextKey(LayerStack stack) {
         byte[] nextKey;
-        if (key == null || baseCursor == null) {
+        if (key == null) {
             nextKey = openSection(stack, from, to);
-        } else if (stack.layers().length == layerCount) {
+        } else if (baseCursor != null && stack.layers().length == layerCount) {
             nextKey = LayerCursor.findNextKey(newestLayer, baseCursor, stack.layers());
         } else {
             nextKey = reverse ? openSection(stack, from, key) : openSection(stack, KeyGap.getSuccessor(key), to);
@@ -199,7 +240,7 @@ final class SnapshotCursor implements StoreCursor, BaseCursor.SkipListener {
 
     /** The layers from {@code layerIndex} on have no key in the range. The newer ones may have some. */
     private void recordGap(int layerIndex, byte[] start, byte[] end) {
-        LayerStack stack = requireNonNull(pinnedStack);
+        LayerStack stack = requireNonNull(currentStack);
         snapshot.recordGaps(
                 stack.excludeLiveKeys(KeyGaps.ofRange(start, end), layerIndex, cacheOnly), stack, cacheOnly);
     }

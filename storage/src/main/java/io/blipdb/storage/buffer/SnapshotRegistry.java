@@ -36,7 +36,11 @@ final class SnapshotRegistry {
     }
 
     synchronized boolean removeSnapshot(BufferedSnapshot snapshot) {
-        return snapshots.remove(snapshot);
+        boolean wasOpen = snapshots.remove(snapshot);
+        if (wasOpen) {
+            closeBuffersIfUnused();
+        }
+        return wasOpen;
     }
 
     /** Makes {@code mutations}, which were applied to the newest buffer, visible to later snapshots. */
@@ -62,10 +66,13 @@ final class SnapshotRegistry {
             candidateGapsByReader.put(reader, found);
         }
         int changedLayerCount = current.countChangedLayers(scanned);
-        KeyGaps checked =
-                changedLayerCount < 0 ? KeyGaps.NONE : current.excludeLiveKeys(found, changedLayerCount, cacheOnly);
-        synchronized (this) {
-            gaps = gaps.addGaps(checked.intersectGaps(requireNonNull(candidateGapsByReader.remove(reader))));
+        KeyGaps checked = KeyGaps.NONE;
+        try {
+            checked = changedLayerCount < 0 ? checked : current.excludeLiveKeys(found, changedLayerCount, cacheOnly);
+        } finally {
+            synchronized (this) {
+                gaps = gaps.addGaps(checked.intersectGaps(requireNonNull(candidateGapsByReader.remove(reader))));
+            }
         }
     }
 
@@ -91,7 +98,7 @@ final class SnapshotRegistry {
 
     /**
      * Moves every reader of the oldest buffer to the backing snapshot of its version, so that a long transaction
-     * retains no heap. Takes over the caller's references.
+     * retains no buffer. Takes over the caller's references.
      */
     void removeOldestBuffer(NavigableMap<Long, CachedSnapshot> baseByVersion) {
         CachedSnapshot previousBase = getBase();
@@ -115,6 +122,15 @@ final class SnapshotRegistry {
             closed = true;
             stack.base().closeCache();
             stack.base().release();
+            closeBuffersIfUnused();
+        }
+    }
+
+    private void closeBuffersIfUnused() {
+        if (closed && snapshots.isEmpty()) {
+            for (Layer layer : stack.layers()) {
+                layer.buffer().close();
+            }
         }
     }
 

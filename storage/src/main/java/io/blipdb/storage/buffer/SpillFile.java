@@ -10,28 +10,28 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the values of a write buffer that has exceeded its heap limit. A flush can follow only a whole batch of log
+ * Holds the values of a write buffer that has exceeded its memory limit. A flush can follow only a whole batch of log
  * entries, so the limit cannot depend on one. The file is unlinked, and the garbage collector closes it, since a read in
  * progress may outlast the drain. Thread-safe.
  */
 final class SpillFile {
-    /** A shorter value takes little more heap than its reference. */
+    /** A shorter value takes little more memory than its reference. */
     private static final int MIN_VALUE_BYTES = 64;
 
     private final Path directory;
-    private final long heapLimitBytes;
+    private final long memoryLimitBytes;
 
     /** Unlike a channel, it stays open if a reader is interrupted. */
     private @Nullable RandomAccessFile file;
 
-    SpillFile(Path directory, long heapLimitBytes) {
+    SpillFile(Path directory, long memoryLimitBytes) {
         this.directory = directory;
-        this.heapLimitBytes = heapLimitBytes;
+        this.memoryLimitBytes = memoryLimitBytes;
     }
 
-    /** Returns whether the value of {@code put} belongs here, if its buffer has {@code bufferBytes} on the heap. */
+    /** Returns whether the value of {@code put} belongs here, if its buffer has {@code bufferBytes} in memory. */
     boolean acceptsValue(Mutation.Put put, long bufferBytes) {
-        return bufferBytes + put.length() > heapLimitBytes && put.length() >= MIN_VALUE_BYTES;
+        return bufferBytes + put.length() > memoryLimitBytes && put.length() >= MIN_VALUE_BYTES;
     }
 
     /** Returns the position of the value of {@code put}. */

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * An ordered multi-version map of recent mutations, with one writer and lock-free readers. A reader at a version sees
  * the entries whose addresses are below it.
  */
-final class WriteBuffer {
+final class WriteBuffer implements AutoCloseable {
+    /** Bounds the time of {@link #listChanges}. */
+    private static final int MAX_LISTED_BYTES = 256 << 10;
+
     /** Hides the entries below {@code address}, and all older layers, in its range. */
     record RangeTombstone(Mutation.DeleteRange range, long address) {
         boolean containsKey(byte[] key) {
@@ -26,14 +29,22 @@ final class WriteBuffer {
         }
     }
 
+    private final BufferMemory memory;
     private final EntryArena arena;
     private final KeyTrie latestAddresses;
     private final RangeCountCache rangeCounts = new RangeCountCache();
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
 
-    WriteBuffer(@Nullable SpillFile spillFile) {
-        arena = new EntryArena(spillFile);
-        latestAddresses = new KeyTrie(arena);
+    WriteBuffer(ChunkPool pool, @Nullable SpillFile spillFile) {
+        memory = new BufferMemory(pool);
+        arena = new EntryArena(memory, spillFile);
+        latestAddresses = new KeyTrie(memory, arena);
+    }
+
+    /** Reads that are in progress fail as {@link BufferMemory} describes. */
+    @Override
+    public void close() {
+        memory.close();
     }
 
     RangeCountCache getRangeCounts() {
@@ -144,11 +155,12 @@ final class WriteBuffer {
 
     /**
      * Returns the addresses of the entries in a key range that were written between two versions, or null unless all
-     * writes between them are consecutive entries of one chunk.
+     * writes between them are a few consecutive entries of one chunk.
      */
     @Nullable
     List<Long> listChanges(byte[] from, byte[] to, long fromVersion, long toVersion) {
         if (fromVersion > toVersion
+                || toVersion - fromVersion > MAX_LISTED_BYTES
                 || !EntryArena.isSameChunk(fromVersion, toVersion)
                 || (!rangeTombstones.isEmpty() && rangeTombstones.getLast().address() >= fromVersion)) {
             return null;

@@ -9,11 +9,12 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.WriteBufferManager;
 
 /**
  * The resources of a {@link RocksStore}.
  *
- * @param memoryBytes native memory for the block cache and the write buffers together
+ * @param memoryBytes native memory for the block cache and the memtables together
  * @param coreCount the cores available to the node, which size the compaction pool
  */
 public record RocksSettings(long memoryBytes, int coreCount, Compression compression) {
@@ -44,7 +45,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
     }
 
     long getWriteBufferBytes() {
-        return Math.min(memoryBytes / 8, 128 * MIB);
+        return Math.min(memoryBytes / 4, 128 * MIB);
     }
 
     /** A compaction of level 0 needs about twice this in free space, so a small volume gets a small base level. */
@@ -60,10 +61,6 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
         return Math.clamp(coreCount / 2, 3, 8);
     }
 
-    long getBlockCacheBytes() {
-        return memoryBytes - WRITE_BUFFER_COUNT * getWriteBufferBytes();
-    }
-
     /**
      * Returns the options of the files that a flush ingests. Their index and filter are not partitioned, because those
      * of level 0 stay in memory anyway, and a read searches every file of that level.
@@ -74,7 +71,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
 
     Options createOptions(long volumeBytes) {
         // The options keep their own native references to the cache and the filter.
-        try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
+        try (var blockCache = new HyperClockCache(memoryBytes, 0, -1, false);
+                // Most flushes need no memtable, so it borrows from the cache. A limit of 0 starts no flush.
+                var memtableAccounting = new WriteBufferManager(0, blockCache);
                 var lastLevelCompression = new CompressionOptions()
                         .setLevel(compression.getBottommostLevel())
                         .setEnabled(true)) {
@@ -87,6 +86,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setPinL0FilterAndIndexBlocksInCache(true);
             return createTableOptions(tableConfig)
                     .setBottommostCompressionOptions(lastLevelCompression)
+                    .setWriteBufferManager(memtableAccounting)
                     .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
                     .setArenaBlockSize(MIB)
                     .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)

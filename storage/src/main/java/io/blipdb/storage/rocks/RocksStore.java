@@ -162,7 +162,7 @@ public final class RocksStore implements Store {
 
     @Override
     public StoreSnapshot createSnapshot() {
-        return new RocksSnapshot(database, settings.getBlockCacheBytes() / 2);
+        return new RocksSnapshot(database, settings.memoryBytes() / 2);
     }
 
     @Override

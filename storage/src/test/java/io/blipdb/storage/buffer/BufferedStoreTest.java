@@ -10,14 +10,11 @@ import io.blipdb.storage.Mutation;
 import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.StorageException;
-import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
-import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -28,12 +25,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BufferedStoreTest {
     private final InstrumentedStore backingStore = new InstrumentedStore();
-    private final Store store = new BufferedStore(backingStore, 1 << 20);
+    private final BufferedStore store = new BufferedStore(backingStore, 1 << 20);
 
     @AfterEach
     void closeStore() {
         store.close();
         assertThat(backingStore.openSnapshotCount).hasValue(0);
+        assertThat(store.getUsedChunkCount()).isZero();
     }
 
     @Test
@@ -141,27 +139,53 @@ class BufferedStoreTest {
 
     @Test
     void idleCursorRetainsNoDrainedBufferAndThenContinuesInItsSnapshot() {
-        List<WeakReference<byte[]>> chunks = new CopyOnWriteArrayList<>();
-        backingStore.writeListener =
-                batch -> chunks.add(new WeakReference<>(((Mutation.Put) batch.getLast()).buffer()));
         writeRows(0, 100, 300_000);
         try (StoreSnapshot snapshot = store.createSnapshot();
                 StoreCursor cursor = snapshot.scan(toByteArray(0), toByteArray(200), false, false)) {
             assertThat(cursor.next()).isTrue();
             writeRows(0, 200, 1);
             flushAndWait(1);
-            // The cursor needs only the chunk of its current row.
-            while (chunks.stream()
-                            .map(WeakReference::get)
-                            .filter(Objects::nonNull)
-                            .distinct()
-                            .count()
-                    > 1) {
-                System.gc();
-            }
 
+            assertThat(store.getUsedChunkCount()).isZero();
+            writeRows(0, 200, 7000);
+            assertThat(cursor.getValue()).hasSize(300_000);
             assertThat(listValueLengths(cursor)).hasSize(99).containsOnly(300_000);
         }
+    }
+
+    @Test
+    void cursorThatHasSkippedEntriesContinuesBehindThemAfterADrain() {
+        writeRows(0, 50, 10);
+        writeRows(50, 60, 20);
+        try (StoreSnapshot snapshot = store.createSnapshot();
+                StoreCursor cursor = snapshot.scan(toByteArray(0), toByteArray(200), false, false)) {
+            assertThat(cursor.next()).isTrue();
+            assertThat(cursor.skipEntries(null, 49)).isEqualTo(49);
+            flushAndWait(1);
+            writeRows(0, 60, 30);
+
+            assertThat(listValueLengths(cursor)).hasSize(10).containsOnly(20);
+        }
+    }
+
+    @Test
+    void snapshotOfAClosedStoreRetainsItsBufferUntilItCloses() {
+        writeRows(0, 2, 10);
+        try (StoreSnapshot snapshot = store.createSnapshot()) {
+            store.close();
+
+            assertThat(snapshot.get(toByteArray(1), false)).hasSize(10);
+        }
+    }
+
+    @Test
+    void preparedWriteThatIsNotAppliedFreesItsMemory() {
+        try (PreparedWrite write = store.tryPrepareWrite()) {
+            write.addMutations(createRows(0, 100, 100_000));
+            assertThat(store.getUsedChunkCount()).isPositive();
+        }
+
+        assertThat(store.getUsedChunkCount()).isZero();
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,8 +28,11 @@ class KeyTrieTest {
     /** The ids that are multiples of this exist before the reader starts. */
     private static final int INITIAL_ID_STEP = 100;
 
-    private final EntryArena arena = new EntryArena(null);
-    private final KeyTrie trie = new KeyTrie(arena);
+    @AutoClose
+    private final BufferMemory memory = new BufferMemory(new ChunkPool(2));
+
+    private final EntryArena arena = new EntryArena(memory, null);
+    private final KeyTrie trie = new KeyTrie(memory, arena);
     private volatile int lastWrittenId;
 
     @ParameterizedTest(name = "{0} bytes of common prefix, {1} different bytes, batches of up to {2}")

@@ -24,23 +24,24 @@ class SpillFileTest {
     Path directory;
 
     @Test
-    void bufferKeepsValuesBeyondItsLimitOffTheHeap() {
-        var buffer = new WriteBuffer(new SpillFile(directory, 1 << 20));
+    void bufferKeepsValuesBeyondItsLimitInTheFile() {
+        var buffer = new WriteBuffer(new ChunkPool(2), new SpillFile(directory, 1 << 20));
 
         buffer.applyMutations(createMutations());
 
-        long[] heapBytes = {0};
+        long[] memoryBytes = {0};
         buffer.forEachLatestAddress(
-                address -> heapBytes[0] += buffer.getArena().getEntry(address).getSizeBytes());
-        assertThat(heapBytes[0]).isLessThan(5 << 18);
+                address -> memoryBytes[0] += buffer.getArena().getEntry(address).getSizeBytes());
+        assertThat(memoryBytes[0]).isLessThan(5 << 18);
         assertThat(buffer.getSizeBytes()).isGreaterThan(VALUE_COUNT * VALUE_BYTES);
         assertThat(directory).isEmptyDirectory();
+        buffer.close();
     }
 
     @Test
     void spilledValuesAreReadAndDrained() {
         var backingStore = new MemoryStore();
-        try (Store store = new BufferedStore(backingStore, 1 << 20, directory)) {
+        try (Store store = new BufferedStore(backingStore, 1 << 19, 1 << 20, directory)) {
             store.write(createMutations());
             assertHasValues(store);
             store.flush(new RecoveryPoint(1, new byte[1]));

@@ -1,0 +1,61 @@
+package io.blipdb.storage.buffer;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/** The words of a {@link KeyTrie}, in native memory. One thread writes, and others may read the slots that it has linked. */
+final class SlotArray {
+    private static final int CHUNK_SHIFT = ChunkPool.CHUNK_SHIFT - 3;
+    private static final int SLOTS_PER_CHUNK = 1 << CHUNK_SHIFT;
+
+    private final BufferMemory memory;
+    private volatile MemorySegment[] chunks = {};
+    private int slotCount;
+
+    SlotArray(BufferMemory memory) {
+        this.memory = memory;
+    }
+
+    long getSizeBytes() {
+        return (long) slotCount * Long.BYTES;
+    }
+
+    /** Appends {@link KeyTrie#SLOT_COUNT} empty slots, and returns the first. */
+    int addNode() {
+        int firstSlot = slotCount;
+        slotCount = Math.addExact(slotCount, KeyTrie.SLOT_COUNT);
+        if (firstSlot % SLOTS_PER_CHUNK == 0) {
+            MemorySegment[] extended = Arrays.copyOf(chunks, chunks.length + 1);
+            extended[extended.length - 1] = memory.allocateChunk(ChunkPool.CHUNK_BYTES);
+            chunks = extended;
+        }
+        MemorySegment chunk = chunks[firstSlot >>> CHUNK_SHIFT];
+        for (int index = 0; index < KeyTrie.SLOT_COUNT; index++) {
+            chunk.setAtIndex(JAVA_LONG, (firstSlot & (SLOTS_PER_CHUNK - 1)) + index, KeyTrie.EMPTY);
+        }
+        return firstSlot;
+    }
+
+    long readSlot(int slot) {
+        long pointer = chunks[slot >>> CHUNK_SHIFT].getAtIndex(JAVA_LONG, slot & (SLOTS_PER_CHUNK - 1));
+        VarHandle.acquireFence();
+        return pointer;
+    }
+
+    /** Reads the first {@code count} of {@code slots}, so that their CPU cache misses overlap. Only the writer calls it. */
+    void readSlots(int[] slots, int count, long[] pointers) {
+        MemorySegment[] table = chunks;
+        for (int index = 0; index < count; index++) {
+            int slot = slots[index];
+            pointers[index] = table[slot >>> CHUNK_SHIFT].getAtIndex(JAVA_LONG, slot & (SLOTS_PER_CHUNK - 1));
+        }
+    }
+
+    void writeSlot(int slot, long pointer) {
+        VarHandle.releaseFence();
+        chunks[slot >>> CHUNK_SHIFT].setAtIndex(JAVA_LONG, slot & (SLOTS_PER_CHUNK - 1), pointer);
+    }
+}
