@@ -40,6 +40,10 @@ import java.util.stream.Stream;
  * memory in MiB, and LZ4 or ZSTD. A run of 0 seconds leaves only the history, which a later run can use. Its results are in {@code journal/apply-redesign.md}.
  */
 final class ApplyBenchmark {
+    /** Without pacing, two builds can run side by side on two saturated cores each, and meet the same noise. */
+    private static final boolean IS_PACED = !Boolean.getBoolean("blipdb.unpaced");
+
+    private static final int MAX_PENDING_READ_COUNT = 9;
     private static final int BATCH_WRITESET_COUNT = 30;
     private static final int BATCHES_PER_SECOND = 1000;
     private static final int GENERATED_BATCH_COUNT = 4;
@@ -141,10 +145,15 @@ final class ApplyBenchmark {
                 "seats",
                 OnSaleModel.computeEventCount(writesetCount) * OnSaleModel.SEATS_PER_EVENT,
                 model::createSeatLoad);
-        for (int seconds = 0; seconds < loadSeconds; seconds += REPORT_INTERVAL_SECONDS) {
+        measurePeakLoad();
+        var meter = new ResourceMeter();
+        int intervalCount = loadSeconds / REPORT_INTERVAL_SECONDS - 1;
+        for (int interval = 0; interval < intervalCount; interval++) {
             measurePeakLoad();
         }
-        for (int round = 0; round < CATCH_UP_COUNT; round++) {
+        long measuredCount = (long) intervalCount * REPORT_INTERVAL_SECONDS * BATCHES_PER_SECOND * BATCH_WRITESET_COUNT;
+        System.out.println("after the first interval: " + meter.formatCosts(Math.max(1, measuredCount)));
+        for (int round = 0; round < CATCH_UP_COUNT && IS_PACED; round++) {
             measureCatchUp();
         }
     }
@@ -177,8 +186,12 @@ final class ApplyBenchmark {
                 generated.add(generateBatch(() -> model.createSales(BATCH_WRITESET_COUNT)));
             }
             long arrivalNanos = startNanos + index * 1_000_000_000L / BATCHES_PER_SECOND;
-            evictionNanos += evictCpuCaches(index);
-            LockSupport.parkNanos(arrivalNanos - System.nanoTime());
+            if (IS_PACED) {
+                evictionNanos += evictCpuCaches(index);
+                LockSupport.parkNanos(arrivalNanos - System.nanoTime());
+            } else if (index > MAX_PENDING_READ_COUNT) {
+                reads[index - MAX_PENDING_READ_COUNT].join();
+            }
             DeliveryBatch batch = generated.remove().join();
             int earlierFlushCount = flushCount;
             long batchStartNanos = System.nanoTime();
