@@ -1,16 +1,11 @@
 package io.blipdb.storage.buffer;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.index.SearchKey;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One version of a key in an {@link EntryArena}: the previous version's address, two lengths, the key and the value.
  * In place of a value that is in {@code spillFile}, it has the position and length there.
  */
-record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
-    private static final ValueLayout.OfLong KEY_WORD = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+record Entry(ByteBuffer chunk, int offset, @Nullable SpillFile spillFile) {
     private static final int KEY_LENGTH_OFFSET = 8;
     private static final int VALUE_LENGTH_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
@@ -40,24 +34,23 @@ record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
 
     void writeSpilledPut(Mutation.Put put, long previousAddress) {
         writeKey(put.key(), previousAddress);
-        chunk.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, SPILLED_LENGTH);
-        chunk.set(
-                JAVA_LONG_UNALIGNED, getValueOffset(), requireNonNull(spillFile).appendValue(put));
-        chunk.set(JAVA_INT_UNALIGNED, getValueOffset() + Long.BYTES, put.length());
+        chunk.putInt(offset + VALUE_LENGTH_OFFSET, SPILLED_LENGTH);
+        chunk.putLong(getValueOffset(), requireNonNull(spillFile).appendValue(put));
+        chunk.putInt(getValueOffset() + Long.BYTES, put.length());
     }
 
     void writeMutation(Mutation mutation, long previousAddress) {
         writeKey(mutation.key(), previousAddress);
         if (mutation instanceof Mutation.Put put) {
-            chunk.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, put.length());
-            MemorySegment.copy(put.buffer(), put.offset(), chunk, JAVA_BYTE, getValueOffset(), put.length());
+            chunk.putInt(offset + VALUE_LENGTH_OFFSET, put.length());
+            chunk.put(getValueOffset(), put.buffer(), put.offset(), put.length());
         } else {
-            chunk.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
+            chunk.putInt(offset + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
         }
     }
 
     long getPreviousAddress() {
-        return chunk.get(JAVA_LONG_UNALIGNED, offset);
+        return chunk.getLong(offset);
     }
 
     int getSizeBytes() {
@@ -88,7 +81,8 @@ record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
         int keyLength = getKeyLength();
         int commonLength = Math.min(keyLength, key.length);
         for (int index = 0; index < commonLength; index += Long.BYTES) {
-            long difference = chunk.get(KEY_WORD, offset + HEADER_BYTES + index) ^ SearchKey.readPaddedLong(key, index);
+            long difference = Long.reverseBytes(chunk.getLong(offset + HEADER_BYTES + index))
+                    ^ SearchKey.readPaddedLong(key, index);
             int mismatchIndex = index + Long.numberOfLeadingZeros(difference) / Byte.SIZE;
             if (difference != 0 && mismatchIndex < commonLength) {
                 return mismatchIndex;
@@ -99,20 +93,20 @@ record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
 
     /** Returns an unsigned byte of the key, or -1 beyond its end. */
     int getKeyByte(int index) {
-        return index < getKeyLength() ? readByte(offset + HEADER_BYTES + index) & 0xFF : -1;
+        return index < getKeyLength() ? chunk.get(offset + HEADER_BYTES + index) & 0xFF : -1;
     }
 
     /** Loads the header and a short key into the CPU cache. The caller must store the meaningless result. */
     int prefetchKey() {
-        return readByte(offset) + readByte(Math.min(offset + SHORT_ENTRY_BYTES, ChunkPool.CHUNK_BYTES) - 1);
+        return chunk.get(offset) + chunk.get(Math.min(offset + SHORT_ENTRY_BYTES, ChunkPool.CHUNK_BYTES) - 1);
     }
 
     /** Loads the rest of the entry, as far as the CPU's own prefetcher would not. The caller must store the result. */
     int prefetchValue() {
         int endOffset = offset + Math.min(getSizeBytes(), MAX_PREFETCHED_BYTES);
-        int sum = readByte(endOffset - 1);
+        int sum = chunk.get(endOffset - 1);
         for (int index = offset + CACHE_LINE_BYTES; index < endOffset; index += CACHE_LINE_BYTES) {
-            sum += readByte(index);
+            sum += chunk.get(index);
         }
         return sum;
     }
@@ -136,32 +130,28 @@ record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
     private byte[] copyValue(int length) {
         int valueOffset = getValueOffset();
         return isSpilled()
-                ? requireNonNull(spillFile).readValue(chunk.get(JAVA_LONG_UNALIGNED, valueOffset), length)
+                ? requireNonNull(spillFile).readValue(chunk.getLong(valueOffset), length)
                 : copyBytes(valueOffset, length);
     }
 
     private byte[] copyBytes(int startOffset, int length) {
         byte[] bytes = new byte[length];
-        MemorySegment.copy(chunk, JAVA_BYTE, startOffset, bytes, 0, length);
+        chunk.get(startOffset, bytes);
         return bytes;
     }
 
-    private byte readByte(int byteOffset) {
-        return chunk.get(JAVA_BYTE, byteOffset);
-    }
-
     private void writeKey(byte[] key, long previousAddress) {
-        chunk.set(JAVA_LONG_UNALIGNED, offset, previousAddress);
-        chunk.set(JAVA_INT_UNALIGNED, offset + KEY_LENGTH_OFFSET, key.length);
-        MemorySegment.copy(key, 0, chunk, JAVA_BYTE, offset + HEADER_BYTES, key.length);
+        chunk.putLong(offset, previousAddress);
+        chunk.putInt(offset + KEY_LENGTH_OFFSET, key.length);
+        chunk.put(offset + HEADER_BYTES, key, 0, key.length);
     }
 
     private int getSpilledLength() {
-        return chunk.get(JAVA_INT_UNALIGNED, getValueOffset() + Long.BYTES);
+        return chunk.getInt(getValueOffset() + Long.BYTES);
     }
 
     private int getKeyLength() {
-        return chunk.get(JAVA_INT_UNALIGNED, offset + KEY_LENGTH_OFFSET);
+        return chunk.getInt(offset + KEY_LENGTH_OFFSET);
     }
 
     private int getValueOffset() {
@@ -169,6 +159,6 @@ record Entry(MemorySegment chunk, int offset, @Nullable SpillFile spillFile) {
     }
 
     private int getValueLength() {
-        return chunk.get(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_OFFSET);
+        return chunk.getInt(offset + VALUE_LENGTH_OFFSET);
     }
 }

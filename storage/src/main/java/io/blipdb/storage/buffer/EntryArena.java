@@ -1,7 +1,7 @@
 package io.blipdb.storage.buffer;
 
 import io.blipdb.storage.Mutation;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ final class EntryArena {
 
     private final BufferMemory memory;
     private final @Nullable SpillFile spillFile;
-    private volatile MemorySegment[] chunks = new MemorySegment[16];
+    private volatile ByteBuffer[] chunks = new ByteBuffer[16];
     private int chunkCount;
     private long endAddress;
     private long sizeBytes;
@@ -80,8 +80,8 @@ final class EntryArena {
     }
 
     private void addChunk(int chunkBytes) {
-        MemorySegment[] table = chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkCount);
-        table[chunkCount++] = memory.allocateChunk((long) chunkBytes + PADDING_BYTES);
+        ByteBuffer[] table = chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkCount);
+        table[chunkCount++] = memory.allocateChunk(chunkBytes + PADDING_BYTES);
         chunks = table;
         sizeBytes += chunkBytes;
     }

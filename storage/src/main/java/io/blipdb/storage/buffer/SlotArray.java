@@ -1,9 +1,7 @@
 package io.blipdb.storage.buffer;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The words of a {@link KeyTrie}, in native memory. One thread writes, and others may read the slots that it has linked. */
@@ -12,7 +10,7 @@ final class SlotArray {
     private static final int SLOTS_PER_CHUNK = 1 << CHUNK_SHIFT;
 
     private final BufferMemory memory;
-    private volatile MemorySegment[] chunks = {};
+    private volatile ByteBuffer[] chunks = {};
     private int slotCount;
 
     SlotArray(BufferMemory memory) {
@@ -28,34 +26,38 @@ final class SlotArray {
         int firstSlot = slotCount;
         slotCount = Math.addExact(slotCount, KeyTrie.SLOT_COUNT);
         if (firstSlot % SLOTS_PER_CHUNK == 0) {
-            MemorySegment[] extended = Arrays.copyOf(chunks, chunks.length + 1);
+            ByteBuffer[] extended = Arrays.copyOf(chunks, chunks.length + 1);
             extended[extended.length - 1] = memory.allocateChunk(ChunkPool.CHUNK_BYTES);
             chunks = extended;
         }
-        MemorySegment chunk = chunks[firstSlot >>> CHUNK_SHIFT];
+        ByteBuffer chunk = chunks[firstSlot >>> CHUNK_SHIFT];
         for (int index = 0; index < KeyTrie.SLOT_COUNT; index++) {
-            chunk.setAtIndex(JAVA_LONG, (firstSlot & (SLOTS_PER_CHUNK - 1)) + index, KeyTrie.EMPTY);
+            chunk.putLong(getOffset(firstSlot + index), KeyTrie.EMPTY);
         }
         return firstSlot;
     }
 
     long readSlot(int slot) {
-        long pointer = chunks[slot >>> CHUNK_SHIFT].getAtIndex(JAVA_LONG, slot & (SLOTS_PER_CHUNK - 1));
+        long pointer = chunks[slot >>> CHUNK_SHIFT].getLong(getOffset(slot));
         VarHandle.acquireFence();
         return pointer;
     }
 
     /** Reads the first {@code count} of {@code slots}, so that their CPU cache misses overlap. Only the writer calls it. */
     void readSlots(int[] slots, int count, long[] pointers) {
-        MemorySegment[] table = chunks;
+        ByteBuffer[] table = chunks;
         for (int index = 0; index < count; index++) {
             int slot = slots[index];
-            pointers[index] = table[slot >>> CHUNK_SHIFT].getAtIndex(JAVA_LONG, slot & (SLOTS_PER_CHUNK - 1));
+            pointers[index] = table[slot >>> CHUNK_SHIFT].getLong(getOffset(slot));
         }
     }
 
     void writeSlot(int slot, long pointer) {
         VarHandle.releaseFence();
-        chunks[slot >>> CHUNK_SHIFT].setAtIndex(JAVA_LONG, slot & (SLOTS_PER_CHUNK - 1), pointer);
+        chunks[slot >>> CHUNK_SHIFT].putLong(getOffset(slot), pointer);
+    }
+
+    private static int getOffset(int slot) {
+        return (slot & (SLOTS_PER_CHUNK - 1)) * Long.BYTES;
     }
 }
