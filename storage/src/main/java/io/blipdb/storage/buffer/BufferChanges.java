@@ -62,6 +62,14 @@ final class BufferChanges implements ChangeSource {
         return mutations;
     }
 
+    @Override
+    public byte @Nullable [] findLastChangedKey(byte[] from, byte[] to) {
+        long address = buffer.findNextAddress(new TrieCursor(from, to, true), buffer.getVersion());
+        return address == NO_ADDRESS || buffer.hasRangeTombstone(from, to)
+                ? null
+                : buffer.getArena().getEntry(address).copyKey();
+    }
+
     private void moveCursor() {
         if (++keyCount % KEYS_PER_STEP == 0) {
             pacer.finishStep();

@@ -15,4 +15,7 @@ public interface ChangeSource {
      */
     @Nullable
     List<Mutation> takeMutations(byte[] to, int maxCount);
+
+    /** Returns the last changed key from {@code from} to {@code to} (exclusive), or null if none or a range has changed. */
+    byte @Nullable [] findLastChangedKey(byte[] from, byte[] to);
 }

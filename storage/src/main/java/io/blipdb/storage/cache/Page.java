@@ -17,6 +17,7 @@ import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable copy of all rows in a key range. It therefore also proves that other keys in the range are absent. Only
@@ -174,6 +175,23 @@ record Page(byte[] block) {
             nextIndex = hasKeyAt(index, mutation.key()) ? index + 1 : index;
         }
         builder.addRows(block, getDataOffset(), nextIndex, getRowCount());
+    }
+
+    /** Returns the keys between {@code key}, which lies in the page's range, and the next row, or null if there are none. */
+    @Nullable
+    Page extractGapAfter(byte[] key) {
+        SearchKey start = SearchKey.of(Arrays.copyOf(key, key.length + 1));
+        if (!endsAfter(start)) {
+            return null;
+        }
+        int index = findCeilingIndex(start.bytes());
+        SearchKey end = index < getRowCount() ? SearchKey.of(copyKey(index)) : getEnd();
+        if (!start.isBefore(end)) {
+            return null;
+        }
+        Page gap = of(start, end, List.of(), 0, getGeneration());
+        gap.inheritUsage(this);
+        return gap;
     }
 
     private static double readPosition(SearchKey key, int offset) {

@@ -137,9 +137,7 @@ final class PageCache {
                 epoch++;
             }
             // Until the end, the readers of the previous generation still need the pages that cannot be updated.
-            for (SearchKey start : updatePages(changes)) {
-                pages.putPage(Page.createPlaceholder(start));
-            }
+            updatePages(changes).forEach(pages::putPage);
             synchronized (this) {
                 startEvictionIfFull();
             }
@@ -157,9 +155,9 @@ final class PageCache {
         return acceptingPages && snapshotGeneration == generation;
     }
 
-    /** Visits only the pages that change, and returns the starts of those that must be removed. */
-    private List<SearchKey> updatePages(ChangeSource changes) {
-        List<SearchKey> removedStarts = new ArrayList<>();
+    /** Visits only the pages that change, and returns the replacements of those that cannot be updated. */
+    private List<Page> updatePages(ChangeSource changes) {
+        List<Page> replacements = new ArrayList<>();
         var builder = new PageBuilder(2 * PAGE_ROW_COUNT, 2 * PAGE_BYTES);
         SearchKey next = SearchKey.EMPTY;
         for (byte[] changedKey;
@@ -172,19 +170,25 @@ final class PageCache {
                 continue;
             }
             next = page.getEnd();
-            Page updated = updatePage(page, next, changes, builder);
-            if (updated == null) {
-                removedStarts.add(page.getStart());
-            } else {
+            boolean isIdle = epoch - page.getLastUsedEpoch() > MAX_IDLE_EPOCH_COUNT;
+            Page updated = isIdle ? null : updatePage(page, next, changes, builder);
+            if (updated != null) {
                 pages.putPage(updated);
+                continue;
+            }
+            replacements.add(Page.createPlaceholder(page.getStart()));
+            // Appended rows overflow their page in each drain, and the next inserts need the gap behind them.
+            byte[] lastKey = isIdle ? null : changes.findLastChangedKey(changedKey, next.bytes());
+            Page gap = lastKey == null ? null : page.extractGapAfter(lastKey);
+            if (gap != null) {
+                replacements.add(gap);
             }
         }
-        return removedStarts;
+        return replacements;
     }
 
     private @Nullable Page updatePage(Page page, SearchKey end, ChangeSource changes, PageBuilder builder) {
-        boolean isIdle = epoch - page.getLastUsedEpoch() > MAX_IDLE_EPOCH_COUNT;
-        List<Mutation> mutations = isIdle ? null : changes.takeMutations(end.bytes(), 2 * PAGE_ROW_COUNT);
+        List<Mutation> mutations = changes.takeMutations(end.bytes(), 2 * PAGE_ROW_COUNT);
         if (mutations == null) {
             return null;
         }

@@ -65,6 +65,24 @@ class BufferedStoreTest {
     }
 
     @Test
+    void absenceOfTheNextKeysStaysCachedWhileAppendedRowsOverflowTheirPage() {
+        writeRows(0, 10, 10);
+        writeRows(9000, 9010, 20);
+        flushAndWait(1);
+        assertThat(listValueLengths(0, 9999)).hasSize(20);
+        backingStore.readCount.set(0);
+
+        for (int seqno = 2; seqno <= 4; seqno++) {
+            writeRows(1000 * (seqno - 1), 1000 * seqno, 10);
+            flushAndWait(seqno);
+            assertThat(listValueLengths(1000 * seqno, 9000)).isEmpty();
+        }
+
+        assertThat(backingStore.readCount).hasValue(0);
+        assertThat(listValueLengths(3999, 9001)).containsExactly(10, 20);
+    }
+
+    @Test
     void oldSnapshotUsesOnlyThePagesThatHaveNotChanged() {
         writeRows(0, 200, 10);
         flushAndWait(1);
