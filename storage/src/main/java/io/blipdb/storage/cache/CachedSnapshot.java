@@ -95,7 +95,7 @@ public final class CachedSnapshot {
         return new PageCursor(this, source, getMaxGeneration(hasNextChanges), from, to, reverse, cacheOnly);
     }
 
-    SeekHistory getSeekHistory() {
+    AttemptHistory getSeekHistory() {
         return pages.getSeekHistory();
     }
 
@@ -185,10 +185,17 @@ public final class CachedSnapshot {
             return recentValue;
         }
         recordPointMiss(key);
-        byte[] value = source.get(key.bytes(), cacheOnly);
+        byte[] value = cacheOnly ? attemptCacheOnlyRead(key) : source.get(key.bytes(), false);
         if (value != null) {
             rows.addRow(key.bytes(), value);
         }
+        return value;
+    }
+
+    private byte @Nullable [] attemptCacheOnlyRead(SearchKey key) {
+        pages.getPointReadHistory().beginAttempt(key);
+        byte[] value = source.get(key.bytes(), true);
+        pages.getPointReadHistory().recordSuccess(key);
         return value;
     }
 

@@ -30,7 +30,8 @@ final class PageCache {
     private final long capacityBytes;
     private final Executor executor;
     private final AdmissionPolicy admissionPolicy = new AdmissionPolicy();
-    private final SeekHistory seekHistory = new SeekHistory();
+    private final AttemptHistory seekHistory = new AttemptHistory();
+    private final AttemptHistory pointReadHistory = new AttemptHistory();
 
     /** Held by an eviction or an update, which change the index outside this object's monitor while no page is added. */
     private final Object maintenanceLock = new Object();
@@ -54,8 +55,12 @@ final class PageCache {
         this.executor = executor;
     }
 
-    SeekHistory getSeekHistory() {
+    AttemptHistory getSeekHistory() {
         return seekHistory;
+    }
+
+    AttemptHistory getPointReadHistory() {
+        return pointReadHistory;
     }
 
     /** Returns a page of at most {@code maxGeneration} whose range contains {@code key}. */

@@ -114,7 +114,7 @@ final class PageCursor implements StoreCursor {
     /** Returns the next page if the cache admits it, and otherwise makes the first step of {@link #sourceCursor}. */
     private @Nullable Page seekSource() {
         if (cacheOnly) {
-            snapshot.getSeekHistory().beginSeek(from);
+            snapshot.getSeekHistory().beginAttempt(from);
         }
         Page loaded = loadPage();
         if (loaded == null) {
