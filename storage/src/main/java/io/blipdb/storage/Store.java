@@ -45,6 +45,11 @@ public interface Store extends AutoCloseable {
     /** Returns whether the writes since the last flush have filled the write buffer. */
     boolean isFlushNeeded();
 
+    /** Returns by how many the puts exceed the deletions that were written since the store was opened, or 0 if unknown. */
+    default long getPutSurplus() {
+        return 0;
+    }
+
     /** Returns the rate to which writes must be held so that background work keeps up, or {@code Long.MAX_VALUE}. */
     default long getMaxWriteBytesPerSecond() {
         return Long.MAX_VALUE;

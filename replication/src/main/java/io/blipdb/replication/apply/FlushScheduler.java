@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
+import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +20,12 @@ final class FlushScheduler {
     /** Only a flush lets a deletion free its space, and the log discard its entries. */
     private static final long LOW_SPACE_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /**
+     * An interval that adds more keys than this has nothing to free. Small flushes under such a load would double the
+     * work of compaction, for as long as the space is low.
+     */
+    private static final int MAX_LOW_SPACE_PUT_SURPLUS = 1000;
+
     private record Flush(DeliveryPosition position, CompletableFuture<DeliveryPosition> completion) {}
 
     private final Store store;
@@ -26,6 +33,8 @@ final class FlushScheduler {
     private final Ticker ticker;
     private final Deque<Flush> runningFlushes = new ArrayDeque<>();
     private long lastFlushNanos;
+    private long intervalStartNanos;
+    private long intervalStartPutSurplus;
     private long repeatedFlushSeqno;
 
     /** The durable seqno does not show the end of a repeated flush, so each interval without a flush counts as one. */
@@ -36,12 +45,19 @@ final class FlushScheduler {
         this.group = group;
         this.ticker = ticker;
         this.lastFlushNanos = ticker.read();
+        startInterval();
     }
 
     /** A jitter keeps the members from flushing together. It derives from the ticker, so that tests are repeatable. */
     boolean isFlushDue() {
-        if (store.getDiskSpace().isLow()) {
-            return ticker.read() - lastFlushNanos > LOW_SPACE_FLUSH_INTERVAL_NANOS;
+        if (ticker.read() - intervalStartNanos > LOW_SPACE_FLUSH_INTERVAL_NANOS) {
+            DiskSpace space = store.getDiskSpace();
+            if (space.isFull()
+                    || (space.isLow()
+                            && store.getPutSurplus() - intervalStartPutSurplus <= MAX_LOW_SPACE_PUT_SURPLUS)) {
+                return true;
+            }
+            startInterval();
         }
         long jitterNanos = new SplittableRandom(lastFlushNanos).nextLong(MAX_FLUSH_INTERVAL_NANOS / 2);
         return ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS - jitterNanos;
@@ -51,6 +67,7 @@ final class FlushScheduler {
     @CanIgnoreReturnValue
     CompletableFuture<DeliveryPosition> startFlush(PersistentState state) {
         lastFlushNanos = ticker.read();
+        startInterval();
         DeliveryPosition position = state.position();
         Flush last = runningFlushes.peekLast();
         if (last == null && position.seqno() <= store.getDurableSeqno()) {
@@ -63,6 +80,11 @@ final class FlushScheduler {
             runningFlushes.add(last);
         }
         return last.completion();
+    }
+
+    private void startInterval() {
+        intervalStartNanos = ticker.read();
+        intervalStartPutSurplus = store.getPutSurplus();
     }
 
     /**

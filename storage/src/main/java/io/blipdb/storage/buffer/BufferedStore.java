@@ -65,6 +65,8 @@ public final class BufferedStore implements Store {
     /** The bytes written to {@link #buffer}, for other threads. */
     private final AtomicLong activeBytes = new AtomicLong();
 
+    private final AtomicLong putSurplus = new AtomicLong();
+
     private WriteBuffer buffer;
 
     /** The size that {@link #buffer} had when it became the active one. */
@@ -129,7 +131,7 @@ public final class BufferedStore implements Store {
     @Override
     public void write(List<Mutation> mutations) {
         long initialBytes = buffer.getSizeBytes();
-        buffer.applyMutations(mutations);
+        putSurplus.addAndGet(buffer.applyMutations(mutations));
         registry.publishWrite(buffer, mutations);
         activeBytes.addAndGet(buffer.getSizeBytes() - initialBytes);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
@@ -163,6 +165,11 @@ public final class BufferedStore implements Store {
         long thresholdBytes = flushThresholdBytes + (preparedBytes > 0 && wouldFlushWait() ? preparedBytes : 0);
         return buffer.getSizeBytes() >= thresholdBytes
                 || buffer.getRangeTombstones().size() >= MAX_RANGE_TOMBSTONE_COUNT;
+    }
+
+    @Override
+    public long getPutSurplus() {
+        return putSurplus.get();
     }
 
     @Override
@@ -344,7 +351,7 @@ public final class BufferedStore implements Store {
         @Override
         public void addMutations(List<Mutation> mutations) {
             long initialBytes = prepared.getSizeBytes();
-            prepared.applyMutations(mutations);
+            putSurplus.addAndGet(prepared.applyMutations(mutations));
             throttleWrite(prepared.getSizeBytes() - initialBytes);
         }
 

@@ -3,6 +3,7 @@ package io.blipdb.storage.buffer;
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,9 +74,13 @@ final class WriteBuffer implements AutoCloseable {
         return arena.getSizeBytes() + latestAddresses.getSizeBytes();
     }
 
-    void applyMutations(List<Mutation> mutations) {
+    /** Returns by how many the puts among {@code mutations} exceed the deletions. */
+    @CanIgnoreReturnValue
+    int applyMutations(List<Mutation> mutations) {
         int startIndex = 0;
+        int putCount = 0;
         for (int index = 0; index < mutations.size(); index++) {
+            putCount += mutations.get(index) instanceof Mutation.Put ? 1 : 0;
             if (mutations.get(index) instanceof Mutation.DeleteRange range) {
                 latestAddresses.addEntries(mutations.subList(startIndex, index));
                 addRangeTombstone(range);
@@ -83,6 +88,7 @@ final class WriteBuffer implements AutoCloseable {
             }
         }
         latestAddresses.addEntries(startIndex == 0 ? mutations : mutations.subList(startIndex, mutations.size()));
+        return 2 * putCount - mutations.size();
     }
 
     /** Returns the address of the entry of {@code key} at {@code version}, or {@code NO_ADDRESS}. */

@@ -52,6 +52,7 @@ public final class RocksStore implements Store {
         this.writeOptions = new WriteOptions().setDisableWAL(true);
         this.spaceGovernor =
                 new SpaceGovernor(path, settings, () -> database, spaceListener.andThen(this::expediteCompaction));
+        spaceGovernor.getReclaimer().recordNewGeneration(database);
     }
 
     /**
@@ -284,7 +285,7 @@ public final class RocksStore implements Store {
         Database previous = database;
         database = Database.open(directory.addGeneration(source), options);
         unflushedBytes = 0;
-        spaceGovernor.getReclaimer().recordNewGeneration();
+        spaceGovernor.getReclaimer().recordNewGeneration(database);
         previous.releaseAndDelete();
     }
 

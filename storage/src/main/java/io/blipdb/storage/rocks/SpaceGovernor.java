@@ -149,11 +149,12 @@ final class SpaceGovernor implements AutoCloseable {
         LevelSizes sizes = LevelSizes.measure(rocks);
         long volumeBytes = directory.getTotalSpace();
         long usableBytes = measureUsableBytes(volumeBytes);
+        // Before the reserve is needed, compactions run one at a time.
         long compactionBytes = Math.min(
                 sizes.liveBytes(),
-                sizes.level0Bytes()
-                        + sizes.baseLevelBytes()
-                        + LOWER_COMPACTION_FILE_COUNT * RocksSettings.getTableFileBytes(volumeBytes));
+                Math.max(
+                        sizes.level0Bytes() + sizes.baseLevelBytes(),
+                        LOWER_COMPACTION_FILE_COUNT * RocksSettings.getTableFileBytes(volumeBytes)));
         baselineStoreBytes = space.isFull() && (suspendedDatabase == database || reclaimer.hasUnreclaimedData())
                 ? Math.min(baselineStoreBytes, sizes.liveBytes())
                 : sizes.liveBytes();

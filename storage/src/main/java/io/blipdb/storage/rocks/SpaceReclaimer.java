@@ -30,7 +30,7 @@ final class SpaceReclaimer {
     /** Covers a flush that is still running, and the rounding of its file's time. */
     private static final Duration FLUSH_DURATION = Duration.ofSeconds(3);
 
-    /** Reclaiming does not empty a level of this many files during one flush. Under load, it may never end. */
+    /** Reclaiming does not empty a level of this many files during one flush.  */
     private static final int MIN_LASTING_FILE_COUNT = 8;
 
     /** On a full volume, more values than this are no bookkeeping, but rows that ON DELETE SET NULL has replaced. */
@@ -50,8 +50,10 @@ final class SpaceReclaimer {
 
     private boolean areCompactionsDisabled;
 
-    /** Initially true, because an earlier process may have left deletions. */
-    private boolean hasPendingDeletions = true;
+    private boolean hasPendingDeletions;
+
+    /** What the flushes have added since the pass started. */
+    private long passPutBytes;
 
     private final Stopwatch sinceAdjustment = Stopwatch.createStarted();
     private @Nullable Stopwatch sinceStart;
@@ -98,6 +100,7 @@ final class SpaceReclaimer {
     synchronized void recordFlush(RocksDB rocks, long sequence) {
         isPausedForIngestion = false;
         if (!wasFull) {
+            passPutBytes += putBytes;
             putBytes = 0;
         }
         if (!deletedRanges.isEmpty() || deletionSurplus > 0 || putBytes > MAX_BOOKKEEPING_BYTES) {
@@ -116,6 +119,7 @@ final class SpaceReclaimer {
         if ((space.isFull() && !wasFull) || (space.isLow() && hasPendingDeletions)) {
             hasPendingDeletions = false;
             sinceStart = Stopwatch.createStarted();
+            passPutBytes = 0;
         }
         wasFull = space.isFull();
         if (sinceStart == null
@@ -125,7 +129,9 @@ final class SpaceReclaimer {
         }
         sinceAdjustment.reset().start();
         Duration age = sinceStart.elapsed().minus(FLUSH_DURATION);
-        if (age.compareTo(FLUSH_DURATION) > 0 && !isCompacting(rocks)) {
+        // Under load the base level never loses its age, but ordinary compactions carry its deletions down.
+        boolean isOvertaken = passPutBytes > space.compactionBytes() && !space.isFull();
+        if (age.compareTo(FLUSH_DURATION) > 0 && (isOvertaken || !isCompacting(rocks))) {
             sinceStart = null;
         }
         long ttlSeconds = sinceStart == null ? DEFAULT_TTL.toSeconds() : Math.max(1, age.toSeconds());
@@ -162,10 +168,10 @@ final class SpaceReclaimer {
         return !retainedDeletions.isEmpty() || hasPendingDeletions || sinceStart != null;
     }
 
-    /** Another generation has its own sequence numbers, and may hold deletions. */
-    synchronized void recordNewGeneration() {
+    /** A generation has its own sequence numbers, and the files with which it opens may hold deletions. */
+    synchronized void recordNewGeneration(Database database) {
         retainedDeletions.clear();
-        hasPendingDeletions = true;
+        hasPendingDeletions = database.execute(rocks -> rocks.getLongProperty("rocksdb.live-sst-files-size") > 0);
     }
 
     private static long measureFileBytes(RocksDB rocks, Mutation.DeleteRange range) {
