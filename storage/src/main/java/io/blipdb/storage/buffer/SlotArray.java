@@ -9,6 +9,8 @@ final class SlotArray {
     private static final int CHUNK_SHIFT = ChunkPool.CHUNK_SHIFT - 3;
     private static final int SLOTS_PER_CHUNK = 1 << CHUNK_SHIFT;
 
+    private static final byte[] EMPTY_NODE = new byte[KeyTrie.SLOT_COUNT * Long.BYTES];
+
     private final BufferMemory memory;
     private volatile ByteBuffer[] chunks = {};
     private int slotCount;
@@ -30,10 +32,7 @@ final class SlotArray {
             extended[extended.length - 1] = memory.allocateChunk(ChunkPool.CHUNK_BYTES);
             chunks = extended;
         }
-        ByteBuffer chunk = chunks[firstSlot >>> CHUNK_SHIFT];
-        for (int index = 0; index < KeyTrie.SLOT_COUNT; index++) {
-            chunk.putLong(getOffset(firstSlot + index), KeyTrie.EMPTY);
-        }
+        chunks[firstSlot >>> CHUNK_SHIFT].put(getOffset(firstSlot), EMPTY_NODE);
         return firstSlot;
     }
 
