@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.BatchedQuery;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.mysql.result.ResponseWriter;
@@ -163,11 +164,11 @@ final class CommandDispatcher {
         }
     }
 
-    /** Like {@link #dispatchCommand} for COM_QUERY. {@code barrier} was requested after the request's arrival. */
-    void dispatchQuery(byte[] payload, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {
+    /** Like {@link #dispatchCommand} for COM_QUERY. */
+void dispatchQuery(BatchedQuery query) {
         statements.forgetExecutedHandle();
         responses.setRowFormat(RowFormat.TEXT);
-        session.executeQuery(readText(payload), arrivalNanos, barrier);
+        session.executeQuery(query);
     }
 
     /** Returns the leading queries and executions of {@code payloads}, without an effect on their statements. */
@@ -206,14 +207,13 @@ final class CommandDispatcher {
                 && (payload[0] == COM_QUERY || payload[0] == COM_STMT_EXECUTE || payload[0] == COM_STMT_PREPARE);
     }
 
-    /** Returns null unless {@code input} is one short packet of COM_QUERY. It consumes nothing. */
+    /** Returns null unless {@code input} is one short packet of COM_QUERY without a terminator. It consumes nothing. */
     static byte @Nullable [] copyShortQuery(ByteBuf input) {
         int sizeBytes = input.readableBytes();
         return sizeBytes > QUERY_TEXT_INDEX
                         && sizeBytes <= MAX_SHORT_QUERY_BYTES
                         && input.getIntLE(input.readerIndex()) == sizeBytes - PacketWriter.HEADER_BYTES
-                        && input.getByte(input.readerIndex() + PacketWriter.HEADER_BYTES) == COM_QUERY
-                ? ByteBufUtil.getBytes(input)
+                        && input.getByte(input.readerIndex() + PacketWriter.HEADER_BYTES) == COM_QUERY && input.getByte(input.writerIndex() - 1) != 0 ? ByteBufUtil.getBytes(input)
                 : null;
     }
 

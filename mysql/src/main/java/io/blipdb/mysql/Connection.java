@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.BatchedQuery;
+import io.blipdb.sql.session.IdleSession;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
@@ -52,7 +54,7 @@ final class Connection implements LoginQueue.PendingLogin {
     private final Consumer<byte[]> commandHandler;
 
     private @Nullable LocalFileReceiver fileReceiver;
-    private QueryBatches.@Nullable Query admittedQuery;
+    private @Nullable BatchedQuery admittedQuery;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
     /** The requests that wait in the session's router behind the current one, as far as it has shown them. */
@@ -303,11 +305,17 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Like {@link #receiveFrame}, for a request that has passed the {@link RequestQueue}. */
     void receiveAdmittedQuery(QueryBatches.Query query) {
-        admittedQuery = query;
+        admittedQuery = query.statement();
         receiveFrame(Unpooled.wrappedBuffer(query.packet()));
     }
 
-    void recordInputActivity() {
+    /** Returns null unless a batch can answer the queries that follow the current response. */
+@Nullable IdleConnection findIdleConnection() {
+ IdleSession idle = isClosing || getQueuedInput().isReadable() ? null : session.findIdleSession();
+ return idle == null ? null : new IdleConnection(idle, output.getResponses().getCapabilities().flags(), dispatcher.getStatements().getLastId(), timeouts);
+}
+
+void recordInputActivity() {
         if (isWaitingForInput()) {
             timeouts.recordActivity();
         }
@@ -406,12 +414,12 @@ final class Connection implements LoginQueue.PendingLogin {
         if (preview.isReadable()) {
             advancePreview();
         }
-        QueryBatches.Query query = admittedQuery;
+        BatchedQuery query = admittedQuery;
         if (query != null) {
             admittedQuery = null;
-            arrivalNanos = query.arrivalNanos();
+            arrivalNanos = query.getArrivalNanos();
             transactionRequestCount = 0;
-            dispatcher.dispatchQuery(payload, arrivalNanos, query.barrier());
+            dispatcher.dispatchQuery(query);
             return;
         }
         if (CommandDispatcher.isSqlCommand(payload)) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The output side of one connection. It buffers a whole response, so that a request costs one write system call. */
 final class ConnectionOutput implements Client {
     /** A result above this size streams from a worker thread, at the pace at which the client reads it. */
-    private static final int MAX_BUFFERED_BYTES = 128 * 1024;
+    static final int MAX_BUFFERED_BYTES = 128 * 1024;
 
     private final Connection connection;
     private final Transport transport;
@@ -53,7 +53,7 @@ final class ConnectionOutput implements Client {
         this.engine = engine;
         eventLoop = transport.getEventLoop();
         session = connectionId == 0 ? engine.openSession(this) : engine.openSession(this, connectionId);
-        responses = new ResponseWriter(packets, session);
+        responses = new ResponseWriter(packets, session, new Capabilities(0));
     }
 
     Session getSession() {
@@ -281,8 +281,7 @@ final class ConnectionOutput implements Client {
     }
 
     private ResponseWriter createWriter(PacketWriter target) {
-        ResponseWriter writer = new ResponseWriter(target, session);
-        writer.setCapabilities(responses.getCapabilities());
+        ResponseWriter writer = new ResponseWriter(target, session, responses.getCapabilities());
         writer.setRowFormat(responses.getRowFormat());
         return writer;
     }

@@ -1,5 +1,11 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.QueryBatch;
+import com.google.common.collect.Lists;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.BatchedQuery;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.sql.session.Prefetcher;
 import java.util.ArrayDeque;
@@ -11,12 +17,15 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a channel's autocommit queries until their shared read barrier has completed. Each then runs from its plan to its
- * response in one visit of its session, whose objects are out of the CPU's cache after any wait.
+ * Holds a channel's autocommit queries until their shared read barrier has completed. A {@link QueryBatch} then answers
+ * them without their sessions, whose objects are out of the CPU's cache. Any other query visits its session once.
  */
 final class QueryBatches {
+/** So many queries share a snapshot, and a turn in the {@link RequestQueue}. */
+private static final int MAX_SLICE_LENGTH = 32;
+
     /** A request that has not reached its session. */
-    record Query(StreamTransport stream, byte[] packet, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {}
+    record Query(StreamTransport stream, byte[] packet, BatchedQuery statement) {}
 
     private static final class Batch {
         private final CompletableFuture<@Nullable Void> barrier;
@@ -28,21 +37,30 @@ final class QueryBatches {
         }
     }
 
-    private final ChannelService channels;
+    private final SqlEngine engine;
+private final ChannelService channels;
     private final Executor eventLoop;
     private final RequestQueue requestQueue;
     private final Deque<Batch> batches = new ArrayDeque<>();
 
-    QueryBatches(ChannelService channels, Executor eventLoop, RequestQueue requestQueue) {
+    QueryBatches(SqlEngine engine, ChannelService channels, Executor eventLoop, RequestQueue requestQueue) { this.engine = engine;
         this.channels = channels;
         this.eventLoop = eventLoop;
         this.requestQueue = requestQueue;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Callers share the future of a round that has not started.
-    void addQuery(StreamTransport stream, byte[] packet) {
+    /** Returns false unless earlier statements suggest that {@code packet} is a plain query. */
+boolean tryAddQuery(StreamTransport stream, byte[] packet) {
+ RequestText text = RequestText.ofBytes(packet, CommandDispatcher.QUERY_TEXT_INDEX);
+ boolean isQuery = packet.length <= engine.getGlobalVariables().getInteger(SystemVariable.MAX_ALLOWED_PACKET) && engine.isKnownQuery(text);
+ if (isQuery) { addQuery(stream, packet, text); }
+ return isQuery;
+}
+
+@SuppressWarnings("ReferenceEquality") // Callers share the future of a round that has not started.
+private void addQuery(StreamTransport stream, byte[] packet, RequestText text) {
         CompletableFuture<@Nullable Void> barrier = channels.awaitBarrier(eventLoop);
-        var query = new Query(stream, packet, System.nanoTime(), barrier);
+        var query = new Query(stream, packet, new BatchedQuery(text, System.nanoTime(), barrier));
         Batch last = batches.peekLast();
         if (last != null && last.barrier == barrier) {
             last.queries.add(query);
@@ -67,15 +85,27 @@ final class QueryBatches {
     }
 
     private void startQueries(Batch batch) {
-        for (Query query : batch.queries) {
+        for (List<Query> slice : Lists.partition(batch.queries, MAX_SLICE_LENGTH)) {
+            if (requestQueue.tryStartRequests(slice.size())) {
+                startSlice(slice, batch.barrier);
+            } else {
+                requestQueue.addRequests(slice.size(), () -> startSlice(slice, batch.barrier));
+            }
+        }
+    }
+
+    private void startSlice(List<Query> slice, CompletableFuture<@Nullable Void> barrier) {
+        Query[] queries = slice.toArray(new Query[0]);
+        for (Query query : queries) {
             Prefetcher.loadObject(query.stream());
             Prefetcher.loadObject(query.packet());
         }
-        for (Query query : batch.queries) {
-            if (requestQueue.tryStartRequest()) {
-                query.stream().startQuery(query);
-            } else {
-                requestQueue.addRequest(() -> query.stream().startQuery(query));
+        for (Query query : queries) {
+            Prefetcher.loadObject(query.stream().findIdleConnection());
+        }
+        try (var responder = new BatchResponder(new QueryBatch(engine, eventLoop, barrier))) {
+            for (Query query : queries) {
+                query.stream().startQuery(query, responder);
             }
         }
     }

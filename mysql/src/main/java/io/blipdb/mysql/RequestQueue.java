@@ -13,8 +13,10 @@ final class RequestQueue {
     /** A smaller batch costs capacity; see journal/application-workloads.md. */
     static final int MAX_STARTS_PER_POLL = 128;
 
-    private final Executor afterNextPoll;
-    private final Queue<Runnable> requests = new ArrayDeque<>();
+    private record Entry(int requestCount, Runnable starter) {}
+
+private final Executor afterNextPoll;
+    private final Queue<Entry> requests = new ArrayDeque<>();
     private int remainingStartCount = MAX_STARTS_PER_POLL;
     private boolean isScheduled;
 
@@ -23,17 +25,17 @@ final class RequestQueue {
     }
 
     /** Returns whether a request may start now. If not, the caller passes it to {@link #addRequest}. */
-    boolean tryStartRequest() {
-        if (isScheduled || remainingStartCount == 0) {
-            return false;
-        }
-        remainingStartCount--;
+    boolean tryStartRequest() { return tryStartRequests(1); }
+
+/** Like {@link #tryStartRequest}, for requests that start together. They may exceed the limit. */
+boolean tryStartRequests(int requestCount) { if (isScheduled || remainingStartCount <= 0) { return false; } remainingStartCount -= requestCount;
         return true;
     }
 
     /** {@code request} must not throw. */
-    void addRequest(Runnable request) {
-        requests.add(request);
+    void addRequest(Runnable request) { addRequests(1, request); }
+
+void addRequests(int requestCount, Runnable starter) { requests.add(new Entry(requestCount, starter));
         if (!isScheduled) {
             isScheduled = true;
             afterNextPoll.execute(this::startRequests);
@@ -41,11 +43,8 @@ final class RequestQueue {
     }
 
     private void startRequests() {
-        for (remainingStartCount = MAX_STARTS_PER_POLL;
-                remainingStartCount > 0 && !requests.isEmpty();
-                remainingStartCount--) {
-            requests.remove().run();
-        }
+        remainingStartCount = MAX_STARTS_PER_POLL;
+while (remainingStartCount > 0 && !requests.isEmpty()) { Entry entry = requests.remove(); remainingStartCount -= entry.requestCount(); entry.starter().run(); }
         isScheduled = !requests.isEmpty();
         if (isScheduled) {
             afterNextPoll.execute(this::startRequests);

@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import java.util.function.Consumer;
+import io.blipdb.sql.session.BatchedQuery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -53,7 +55,10 @@ final class StreamTransport implements Transport {
     /** A copy of the session's reference, so that the prefetch need not wait for the session. */
     private Object[] frequentObjects = {};
 
-    private @Nullable SessionResumer resumer;
+    /** Present while a batch can answer the session's queries. Any other request, and any other frame, ends that. */
+private @Nullable IdleConnection idleConnection;
+
+private @Nullable SessionResumer resumer;
 
     /** The request that the router has sent right behind its resumption. */
     private byte @Nullable [] deferredInput;
@@ -134,6 +139,7 @@ final class StreamTransport implements Transport {
     }
 
     void onFrame(FrameType type, ByteBuf body) {
+if (type != FrameType.INPUT) { idleConnection = null; }
         switch (type) {
             case INPUT -> receiveInput(body);
             case PREVIEW -> {
@@ -172,9 +178,9 @@ final class StreamTransport implements Transport {
         }
     }
 
-    void startQuery(QueryBatches.Query query) {
-        hasBatchedQuery = false;
-        if (!isEnded) {
+    @Nullable IdleConnection findIdleConnection() { return idleConnection; }
+
+void startQuery(QueryBatches.Query query, BatchResponder responder) { hasBatchedQuery = false; if (!isEnded && !tryAnswerQuery(query.statement(), responder)) {
             prepareRequest();
             connection.receiveAdmittedQuery(query);
         }
@@ -291,23 +297,8 @@ final class StreamTransport implements Transport {
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.getFrequentObjects();
         expectsAutocommit = session.getState().getTransaction().isAutocommitted();
-        responseCount++;
-        hasSentOutput = false;
-        pin = null;
-        if (output.isEmpty() && packets.getSizeBytes() <= FrameSink.MAX_CHUNK_BYTES) {
-            output.sendFrame(FrameType.RESPONSE, body -> {
-                progress.writeTo(body);
-                packets.drainTo(body);
-            });
-            packets.truncate(0);
-        } else {
-            output.addLastBytes(
-                    takeBytes(packets),
-                    rest -> output.sendFrame(FrameType.RESPONSE, body -> {
-                        progress.writeTo(body);
-                        body.writeBytes(rest);
-                    }));
-        }
+sendResponse(progress, packets);
+ if (expectsAutocommit && exporter.isMovable() && departureChecks.isEmpty() && output.isEmpty()) { idleConnection = connection.findIdleConnection(); }
         if (!departureChecks.isEmpty()) {
             requestAcknowledgement(responseCount);
         }
@@ -381,7 +372,8 @@ final class StreamTransport implements Transport {
         if (isEnded) {
             return CompletableFuture.completedFuture(isMoving);
         }
-        boolean isIdle = connection.isIdle() && !hasBatchedQuery;
+        idleConnection = null;
+boolean isIdle = connection.isIdle() && !hasBatchedQuery;
         int responseNumber = isIdle ? responseCount : responseCount + 1;
         CompletableFuture<Boolean> check = departureChecks.addCheck(responseNumber);
         if (isIdle || pin != null || hasSentOutput || !exporter.isResumable()) {
@@ -440,15 +432,57 @@ final class StreamTransport implements Transport {
     private boolean tryBatchQuery(ByteBuf body) {
         byte[] packet = expectsAutocommit ? CommandDispatcher.copyShortQuery(body) : null;
         expectsAutocommit = false;
-        hasBatchedQuery = packet != null
-                && endpoint.getLoop().getResources().engine().isKnownQuery(packet, CommandDispatcher.QUERY_TEXT_INDEX);
-        if (hasBatchedQuery) {
-            endpoint.getQueryBatches().addQuery(this, requireNonNull(packet));
-        }
+        hasBatchedQuery = packet != null && endpoint.getQueryBatches().tryAddQuery(this, packet);
         return hasBatchedQuery;
     }
 
+    /** Returns false, with no effect, if the session has to execute {@code query}. */
+    private boolean tryAnswerQuery(BatchedQuery query, BatchResponder responder) {
+        IdleConnection idle = idleConnection;
+        PacketWriter packets = idle == null || endpoint.getLoop().isDraining() ? null : responder.tryAnswerQuery(query, idle);
+        if (idle == null || packets == null) {
+            return false;
+        }
+        wasMovable = true;
+        expectsAutocommit = true;
+        idle.timeouts().recordActivity();
+        endpoint.getLoop().getRequestMeter().recordRequest(query.getArrivalNanos());
+        if (packets.getSizeBytes() > FrameSink.MAX_CHUNK_BYTES) {
+            idleConnection = null;
+            sendResponse(idle.createProgress(), packets);
+        } else {
+            responseCount++;
+            endpoint.getSink().sendFrame(FrameType.RESPONSE, id, createResponseWriter(idle.createProgress(), packets));
+        }
+        return true;
+    }
+
+    private void sendResponse(Progress progress, PacketWriter packets) {
+        responseCount++;
+        hasSentOutput = false;
+        pin = null;
+        if (output.isEmpty() && packets.getSizeBytes() <= FrameSink.MAX_CHUNK_BYTES) {
+            output.sendFrame(FrameType.RESPONSE, createResponseWriter(progress, packets));
+            packets.truncate(0);
+        } else {
+            output.addLastBytes(
+                    takeBytes(packets),
+                    rest -> output.sendFrame(FrameType.RESPONSE, body -> {
+                        progress.writeTo(body);
+                        body.writeBytes(rest);
+                    }));
+        }
+}
+
+    private static Consumer<ByteBuf> createResponseWriter(Progress progress, PacketWriter packets) {
+        return body -> {
+            progress.writeTo(body);
+            packets.drainTo(body);
+        };
+    }
+
     private void prepareRequest() {
+idleConnection = null;
         Prefetcher.loadObjects(frequentObjects);
         departureChecks.completeChecks(responseCount, false);
     }

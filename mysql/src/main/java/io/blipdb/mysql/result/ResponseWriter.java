@@ -1,5 +1,6 @@
 package io.blipdb.mysql.result;
 
+import io.blipdb.sql.session.SessionSummary;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -41,8 +42,8 @@ public final class ResponseWriter {
     private static final SqlType DEFAULT_PARAMETER_TYPE = SqlType.ofVarchar(16_383);
 
     private final PacketWriter writer;
-    private final Session session;
-    private Capabilities capabilities = new Capabilities(0);
+    private final SessionSummary session;
+    private Capabilities capabilities;
     private RowFormat rowFormat = RowFormat.TEXT;
     private @Nullable RowEncoder rowEncoder;
     /** The current command's result set, as long as its column definitions have not been sent. */
@@ -54,7 +55,7 @@ public final class ResponseWriter {
     private int discardOffset;
     private int discardSequenceId;
 
-    public ResponseWriter(PacketWriter writer, Session session) {
+    public ResponseWriter(PacketWriter writer, SessionSummary session, Capabilities capabilities) { this.capabilities = capabilities;
         this.writer = writer;
         this.session = session;
     }
@@ -108,7 +109,7 @@ public final class ResponseWriter {
                 writer,
                 rowFormat,
                 columns,
-                session.getVariables().getStatementSettings().timeZone());
+                session.getStatementSettings().timeZone());
         writeColumnCount(columns);
         writeDefinitions(columns);
         rowsOffset = writer.getSizeBytes();
@@ -213,8 +214,7 @@ public final class ResponseWriter {
     public void writeLocalFileRequest(String fileName) {
         writer.startPacket();
         writer.writeByte(LOCAL_FILE_HEADER);
-        writer.writeBytes(session.getVariables()
-                .getStatementSettings()
+        writer.writeBytes(session.getStatementSettings()
                 .clientCharacterSet()
                 .encode(fileName));
         writer.endPacket();
@@ -262,21 +262,21 @@ public final class ResponseWriter {
     }
 
     private void writeWarningCount() {
-        writer.writeInteger(Math.min(session.getState().getDiagnostics().getTotalCount(), MAX_WARNING_COUNT), 2);
+        writer.writeInteger(Math.min(session.getConditionCount(), MAX_WARNING_COUNT), 2);
     }
 
     private int getStatusFlags(boolean hasMoreResults) {
-        return (session.getState().getTransaction().isOpen() ? STATUS_IN_TRANSACTION : 0)
-                | (session.getVariables().isAutocommitEnabled() ? STATUS_AUTOCOMMIT : 0)
+        return (session.isInTransaction() ? STATUS_IN_TRANSACTION : 0)
+                | (session.isAutocommitEnabled() ? STATUS_AUTOCOMMIT : 0)
                 | (isWritingOutParameters ? STATUS_OUT_PARAMETERS | STATUS_MORE_RESULTS : 0)
                 | cursorStatus
                 | (hasMoreResults ? STATUS_MORE_RESULTS : 0)
-                | (session.getState().getPlanningSettings().parserOptions().noBackslashEscapes()
+                | (session.getPlanningSettings().parserOptions().noBackslashEscapes()
                         ? STATUS_NO_BACKSLASH_ESCAPES
                         : 0);
     }
 
     private CharacterSet getResultCharacterSet() {
-        return session.getVariables().getStatementSettings().resultCharacterSet();
+        return session.getStatementSettings().resultCharacterSet();
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
@@ -19,6 +21,9 @@ public final class RequestText {
 
     /** The bytes, until the string replaces them, so that a transaction's record retains only one of the two. */
     private Object content;
+
+/** What {@link ShapeCache} has computed from the bytes, or 0. */
+private int shapeHash;
 
     private RequestText(Object content, int startIndex, int maxLength, boolean isClientEncoded) {
         this.isClientEncoded = isClientEncoded;
@@ -51,8 +56,12 @@ public final class RequestText {
         return new RequestText(sql, 0, sql.length(), false);
     }
 
-    /** Returns whether each statement has yet to pass {@link ClientText#transcode}, and may be changed by it. */
-    public boolean mayNeedTranscoding() {
+    /** Returns whether {@link ClientText#transcode} may change a statement for a connection with these settings. */
+public boolean needsTranscoding(CharacterSet clientSet, Collation connectionCollation) {
+ return ClientText.mayNeedTranscoding(clientSet, connectionCollation.getCharacterSet()) && mayNeedTranscoding(); }
+
+/** Returns whether each statement has yet to pass {@link ClientText#transcode}, and may be changed by it. */
+    private boolean mayNeedTranscoding() {
         if (isClientEncoded && content instanceof byte[] bytes) {
             for (int index = startIndex; index < bytes.length; index++) {
                 if (bytes[index] < 0) {
@@ -86,4 +95,8 @@ public final class RequestText {
     int getStartIndex() {
         return startIndex;
     }
+
+int getShapeHash() { return shapeHash; }
+
+void setShapeHash(int hash) { shapeHash = hash; }
 }

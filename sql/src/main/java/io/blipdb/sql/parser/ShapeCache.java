@@ -38,8 +38,19 @@ public final class ShapeCache {
         if (bytes == null || offset > 0) {
             return StatementShape.scan(text.getString(), offset, options);
         }
-        int hash = hashOutsideLiterals(bytes, text.getStartIndex());
-        int firstIndex = (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE;
+        int hash = getHash(text, bytes);
+        StatementShape shape = findShape(text, options);
+        return shape != null ? shape : scanAndAdmit(text.getString(), options, hash);
+    }
+
+    /** Returns null unless a template matches all of {@code text}. */
+    public @Nullable StatementShape findShape(RequestText text, ParserOptions options) {
+        byte[] bytes = text.findBytes();
+        if (bytes == null) {
+            return null;
+        }
+        int hash = getHash(text, bytes);
+        int firstIndex = getFirstIndex(hash);
         for (int index = firstIndex; index < firstIndex + BUCKET_SIZE; index++) {
             ShapeTemplate template = templates.get(index);
             if (template != null && template.isCandidate(hash, options)) {
@@ -49,13 +60,17 @@ public final class ShapeCache {
                 }
             }
         }
-        return scanAndAdmit(text.getString(), options, hash, firstIndex);
+        return null;
     }
 
-    /** Returns a template with the hash of {@code text} from {@code startIndex} on, which may not match it, or null. */
-    public @Nullable ShapeTemplate guessTemplate(byte[] text, int startIndex) {
-        int hash = hashOutsideLiterals(text, startIndex);
-        int firstIndex = (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE;
+    /** Returns a template with the hash of {@code text}, which may not match it, or null. */
+    public @Nullable ShapeTemplate guessTemplate(RequestText text) {
+        byte[] bytes = text.findBytes();
+        if (bytes == null) {
+            return null;
+        }
+        int hash = getHash(text, bytes);
+        int firstIndex = getFirstIndex(hash);
         for (int index = firstIndex; index < firstIndex + BUCKET_SIZE; index++) {
             ShapeTemplate template = templates.get(index);
             if (template != null && template.hasHash(hash)) {
@@ -65,15 +80,26 @@ public final class ShapeCache {
         return null;
     }
 
-    private StatementShape scanAndAdmit(String sql, ParserOptions options, int hash, int firstIndex) {
+    private StatementShape scanAndAdmit(String sql, ParserOptions options, int hash) {
         StatementShape shape = StatementShape.scan(sql, 0, options);
         ThreadLocalRandom random = ThreadLocalRandom.current();
         ShapeTemplate template =
                 random.nextInt(missesPerAdmission) == 0 ? ShapeTemplate.of(hash, shape, sql, options) : null;
         if (template != null && template.getTextLength() <= MAX_KEY_LENGTH) {
-            templates.set(firstIndex + random.nextInt(BUCKET_SIZE), template);
+            templates.set(getFirstIndex(hash) + random.nextInt(BUCKET_SIZE), template);
         }
         return shape;
+    }
+
+    private static int getFirstIndex(int hash) { return (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE; }
+
+    private static int getHash(RequestText text, byte[] bytes) {
+        int hash = text.getShapeHash();
+        if (hash == 0) {
+            hash = hashOutsideLiterals(bytes, text.getStartIndex());
+            text.setShapeHash(hash);
+        }
+        return hash;
     }
 
     /** Omits single-quoted text, and digits that do not continue a name. The length of a decimal is part of its type. */

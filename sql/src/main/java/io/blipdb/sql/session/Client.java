@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * output alone, a worker. Each statement ends on the event loop with one call of {@link #finishResultSet}, {@link
  * #finishUpdate}, {@link #finishWithError} or {@link #disconnect}.
  */
-public interface Client {
+public interface Client extends RowOutput {
     /** Returns the single thread that owns the connection and its session. */
     ScheduledExecutorService getEventLoop();
 
@@ -45,19 +45,6 @@ public interface Client {
     default List<QueuedRequest> listQueuedRequests(int maxCount) {
         return List.of();
     }
-
-    void startResultSet(ResultDescription description);
-
-    /** Buffers a row. The caller reuses {@code values}. */
-    void addRow(@Nullable Object[] values);
-
-    /** Buffers a row whose result columns are {@code cells} of the stored {@code row}. */
-    default void addStoredRow(byte[] row, CellSelection cells) {
-        addRow(cells.decodeValues(row));
-    }
-
-    /** Returns whether {@link #flushOutput} has to complete before more rows are added. */
-    boolean isOutputFull();
 
     /** Sends the buffered output, which can then no longer be discarded. The future completes once it is written. */
     CompletableFuture<?> flushOutput();

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.variable.StatementSettings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -63,22 +64,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The services of a session for one statement. It outlives the statement's restarts and retries. */
-sealed class ExecutionContext implements CommandContext permits NestedContext, DryRunContext {
-    private static final double MICROS_PER_SECOND = 1e6;
-    private static final @Nullable Object[] NO_PARAMETERS = {};
+sealed class ExecutionContext extends PlanContext implements CommandContext permits NestedContext, DryRunContext {
 
     private final Session session;
     private final SessionState state;
     private final ExecutionControl control;
-    private final Predicate<Fallback> forcedFallbacks;
-    private final MemoryAccount memoryAccount = new MemoryAccount();
 
-    private @Nullable Object[] parameters = NO_PARAMETERS;
-    private @Nullable Transaction transaction;
     private @Nullable Account account;
-    private @Nullable Instant statementTime;
     private @Nullable List<byte[]> localFileChunks;
-    private @Nullable IdentityHashMap<Object, Object> executionCache;
     private @Nullable TableLockWait tableLockWait;
     private @Nullable List<SpillFile> spillFiles;
     private @Nullable ValueClaim valueClaim;
@@ -97,10 +90,10 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     private boolean isDisconnectRequested;
 
     ExecutionContext(Session session, ExecutionControl control) {
-        this.session = session;
+        super(control, session.getEngine().getForcedFallbacks());
+this.session = session;
         this.state = session.getState();
         this.control = control;
-        this.forcedFallbacks = session.getEngine().getForcedFallbacks();
     }
 
     /** Checks that the session may execute {@code plan}, and executes it. */
@@ -135,20 +128,18 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
             callResult = null;
         }
         inputs = null;
-        parameters = planParameters;
-        transaction = planTransaction;
+        startExecution(planParameters, planTransaction);
         isStrict = plan.strict();
         isStrictModeDisabled = false;
         assignedInsertId = 0;
         generatedId = 0;
-        executionCache = null;
         try {
             plan.executable().execute(this, sink);
             if (generatedId != 0) {
                 state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, generatedId);
             }
         } finally {
-            memoryAccount.reset();
+            getMemoryAccount().reset();
             if (spillFiles != null) {
                 spillFiles.forEach(SpillFile::close);
             }
@@ -158,13 +149,15 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     @Override
     public void preventRepetition() {
         control.requireWorkerThread();
-        if (transaction != null) {
-            transaction.getStatementControl().disableStatementRestart();
+        if (usesTransaction()) { getTransaction().getStatementControl().disableStatementRestart();
         }
         isRepeatable = false;
     }
 
-    Plan getPlan() {
+    @Override
+StatementSettings getSettings() { return state.getVariables().getStatementSettings(); }
+
+Plan getPlan() {
         return requireNonNull(executedPlan);
     }
 
@@ -266,17 +259,11 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     /** Makes each execution use the nondeterministic inputs of {@code trace}. */
     void replayInputs(StatementTrace trace) {
         originalTrace = trace;
-        statementTime = trace.time();
+        setStatementTime(trace.time());
     }
 
     boolean isReplay() {
         return originalTrace != null;
-    }
-
-    /** Returns null if the statement has not used the time. */
-    @Nullable
-    Instant findStatementTime() {
-        return statementTime;
     }
 
     /** Returns null if the last execution has used no input. */
@@ -305,9 +292,6 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
                 : null;
     }
 
-    boolean usesTransaction() {
-        return transaction != null;
-    }
 
     boolean isRepeatable() {
         return isRepeatable;
@@ -324,47 +308,6 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     void assignInsertId(long value) {
         assignedInsertId = value;
         state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, value);
-    }
-
-    @Override
-    public @Nullable Object getParameter(int index) {
-        return parameters[index];
-    }
-
-    @Override
-    public Transaction getTransaction() {
-        return requireNonNull(transaction, "the statement was not planned to read or write data");
-    }
-
-    @Override
-    public void countWork(RowWork work) {
-        if (!control.canBlock() && isForced(Fallback.WORKER_THREAD)) {
-            control.requireWorkerThread();
-        }
-        control.countWork(work);
-    }
-
-    @Override
-    public boolean isForced(Fallback fallback) {
-        return forcedFallbacks.test(fallback);
-    }
-
-    @Override
-    public void requireWorkerThread() {
-        control.requireWorkerThread();
-    }
-
-    @Override
-    public boolean isWorkerThread() {
-        return control.canBlock();
-    }
-
-    @Override
-    public Map<Object, Object> getExecutionCache() {
-        if (executionCache == null) {
-            executionCache = new IdentityHashMap<>(4);
-        }
-        return executionCache;
     }
 
     @Override
@@ -389,11 +332,6 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     }
 
     @Override
-    public MemoryAccount getMemoryAccount() {
-        return memoryAccount;
-    }
-
-    @Override
     public SpillFile createSpillFile() {
         control.requireWorkerThread();
         if (spillFiles == null) {
@@ -402,43 +340,6 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
         spillFiles.removeIf(file -> !file.isOpen());
         spillFiles.add(session.getEngine().createSpillFile());
         return spillFiles.getLast();
-    }
-
-    @Override
-    public void reserveValueMemory(Object producer, long sizeBytes) {
-        control.countValueBytes(sizeBytes);
-        memoryAccount.reserveForComputedValue(producer, sizeBytes);
-    }
-
-    @Override
-    public void countComparisons(long comparisonCount) {
-        control.countComparisons(comparisonCount);
-    }
-
-    @Override
-    public void addExaminedRows(long rowCount) {
-        control.addExaminedRows(rowCount);
-    }
-
-    @Override
-    public long getExaminedRowCount() {
-        return control.getExaminedRowCount();
-    }
-
-    @Override
-    public void chargeStoredRow(int sizeBytes) {
-        control.countValueBytes(sizeBytes);
-        memoryAccount.reserveForStoredRow(sizeBytes);
-    }
-
-    @Override
-    public long getSelectLimit() {
-        return state.getVariables().getStatementSettings().selectLimit();
-    }
-
-    @Override
-    public long getMaxJoinSize() {
-        return state.getVariables().getStatementSettings().maxJoinSize();
     }
 
     @Override
@@ -472,16 +373,6 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
     }
 
     @Override
-    public long getAutoIncrementStep() {
-        return state.getVariables().getStatementSettings().autoIncrementStep();
-    }
-
-    @Override
-    public long getAutoIncrementOffset() {
-        return state.getVariables().getStatementSettings().autoIncrementOffset();
-    }
-
-    @Override
     public InputStream openLocalFile(String name) {
         beginExternalEffect();
         control.requireWorkerThread();
@@ -502,29 +393,13 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
 
     @Override
     public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) {
-        return new NestedWrite(session, control, parameters).fillTable(editTransaction, newTable, statement);
+        return new NestedWrite(session, control, getParameters()).fillTable(editTransaction, newTable, statement);
     }
 
     @Override
     public void executeWrite(WriteStatement statement, ResultSink sink) {
-        new NestedWrite(session, control, parameters)
+        new NestedWrite(session, control, getParameters())
                 .executeIn(state.getTransaction().getTransaction(), statement, sink);
-    }
-
-    @Override
-    public ZoneId getTimeZone() {
-        return state.getVariables().getStatementSettings().timeZone();
-    }
-
-    @Override
-    public Instant getStatementTime() {
-        if (statementTime == null) {
-            double fixedSeconds = state.getVariables().getStatementSettings().fixedTimeSeconds();
-            statementTime = fixedSeconds > 0
-                    ? Instant.EPOCH.plus(Math.round(fixedSeconds * MICROS_PER_SECOND), ChronoUnit.MICROS)
-                    : Instant.now().truncatedTo(ChronoUnit.MICROS);
-        }
-        return statementTime;
     }
 
     @Override
@@ -623,11 +498,6 @@ sealed class ExecutionContext implements CommandContext permits NestedContext, D
             beginExternalEffect();
             session.getEngine().getLoginFailures().clearFailures(names);
         }
-    }
-
-    @Override
-    public boolean canStorePartialDates() {
-        return true;
     }
 
     @Override

@@ -19,14 +19,14 @@ final class PlanPrivileges {
     private PlanPrivileges() {}
 
     static void checkPrivileges(Plan plan, Session session, Catalog latestCatalog, @Nullable Transaction transaction) {
-        checkInCatalog(plan, session, latestCatalog);
+        checkInCatalog(plan, session.getAccount(latestCatalog), latestCatalog);
         if (transaction != null
                 && plan.catalogVersion() < latestCatalog.getVersion()
                 && hasChanged(plan.descriptorKeys(), session, plan.catalogVersion(), latestCatalog.getVersion())) {
             // Grants refer to names. One that is newer than the snapshot may be meant only for the new definition.
             Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
             try {
-                checkInCatalog(plan, session, snapshotCatalog);
+                checkInCatalog(plan, session.getAccount(snapshotCatalog), snapshotCatalog);
             } catch (SqlException denial) {
                 throw new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(denial);
             }
@@ -47,8 +47,7 @@ final class PlanPrivileges {
         }
     }
 
-    private static void checkInCatalog(Plan plan, Session session, Catalog catalog) {
-        Account account = session.getAccount(catalog);
+    static void checkInCatalog(Plan plan, Account account, Catalog catalog) {
         AccessControl.checkPrivileges(account, plan.requiredPrivileges());
         for (ViewPrivilege privilege : plan.viewPrivileges()) {
             privilege.check(catalog.getAccounts(), account);

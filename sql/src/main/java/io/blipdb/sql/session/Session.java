@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.state.SessionStatus;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.variable.StatementSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -43,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * The SQL side of one client connection. Its public methods run on the client's event loop and never block. The client
  * starts no request until the previous one is answered.
  */
-public final class Session implements AutoCloseable {
+public final class Session implements SessionSummary, AutoCloseable {
     /** A larger copy of the settings is not cached, because its memory is not accounted for. */
     private static final int MAX_CACHED_SETTINGS_BYTES = 4096;
 
@@ -149,10 +152,17 @@ public final class Session implements AutoCloseable {
         migration.startRequest(StatementRequest.ofText(text, offset));
     }
 
-    /** Like {@link #executeText}. An autocommit query uses {@code barrier}, which was requested after {@code text} had arrived. */
-    public void executeQuery(RequestText text, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {
-        migration.startRequest(StatementRequest.ofQuery(text, arrivalNanos, barrier));
-    }
+    /** Like {@link #executeText}. An autocommit query uses the barrier of {@code query}. */
+public void executeQuery(BatchedQuery query) { migration.startRequest(StatementRequest.ofQuery(query)); }
+
+/** Returns null unless a {@link QueryBatch} can execute the next queries. The last request must have ended. */
+public @Nullable IdleSession findIdleSession() {
+ Account effective = account;
+ if (effective == null || effective.statementLimits() != null || holdsSessionLocks || call != null || batch != null
+   || !logins.isConfirmed() || state.getTransaction().isOpen()) { return null; }
+ SessionStatus status = state.copyStatus();
+ return status.isIdle() ? new IdleSession(this, status, effective, accountCatalogVersion) : null;
+}
 
     public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {
         migration.startRequest(StatementRequest.ofPrepared(statement, parameters));
@@ -249,7 +259,24 @@ public final class Session implements AutoCloseable {
         return state.getVariables();
     }
 
-    public void setMultiStatementsAllowed(boolean allowed) {
+    @Override
+public StatementSettings getStatementSettings() { return getVariables().getStatementSettings(); }
+
+@Override
+public PlanningSettings getPlanningSettings() { return state.getPlanningSettings(); }
+
+@Override
+public long getConditionCount() { return state.getDiagnostics().getTotalCount(); }
+
+@Override
+public boolean isInTransaction() { return state.getTransaction().isOpen(); }
+
+@Override
+public boolean isAutocommitEnabled() { return getVariables().isAutocommitEnabled(); }
+
+void setIdleSinceNanos(long nanos) { idleSinceNanos = nanos; }
+
+public void setMultiStatementsAllowed(boolean allowed) {
         isMultiStatementsAllowed = allowed;
         onSettingsChanged();
     }
@@ -650,7 +677,8 @@ public final class Session implements AutoCloseable {
         EXECUTION.lazySet(this, null);
         idleSinceNanos = System.nanoTime();
         if (isFinal && !request.isReplay()) {
-            SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
+            long elapsedNanos = idleSinceNanos - request.getStartNanos();
+if (SlowQueryLog.isSlow(getStatementSettings(), elapsedNanos)) { SlowQueryLog.recordStatement(this, request.getRequestText(), request.getOffset(), request.findPlan(), elapsedNanos); }
             getDigest(request).recordExecution(request.getStartNanos(), idleSinceNanos);
         }
         if (isClosed) {

@@ -1,5 +1,10 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.LiteralRedaction;
+import io.blipdb.sql.session.variable.StatementSettings;
+import org.jspecify.annotations.Nullable;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.parser.RequestText;
 import com.google.common.base.CharMatcher;
 import com.google.common.util.concurrent.RateLimiter;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -19,13 +24,12 @@ final class SlowQueryLog {
 
     private SlowQueryLog() {}
 
-    static void recordStatement(Session session, StatementRequest request, long elapsedNanos) {
-        SystemVariables variables = session.getVariables();
-        if (elapsedNanos <= variables.getStatementSettings().slowStatementNanos()) {
-            return;
-        }
+    static boolean isSlow(StatementSettings settings, long elapsedNanos) { return elapsedNanos > settings.slowStatementNanos(); }
+
+/** Records the slow statement at {@code offset} of {@code text}. {@code plan} is null if it was not understood. */
+static void recordStatement(Session session, RequestText text, int offset, @Nullable Plan plan, long elapsedNanos) {
         session.getEngine().getCounter(StatusCounter.SLOW_STATEMENTS).increment();
-        if (!variables.isEnabled(SystemVariable.SLOW_QUERY_LOG)) {
+        if (!session.getVariables().isEnabled(SystemVariable.SLOW_QUERY_LOG)) {
             return;
         }
         if (!LINES_PER_SECOND.tryAcquire()) {
@@ -39,11 +43,21 @@ final class SlowQueryLog {
                     session.getId(),
                     toSingleLine(session.getUserName()),
                     toSingleLine(String.valueOf(session.getState().getDatabase())),
-                    toSingleLine(request.getRedactedText()));
+                    toSingleLine(redactText(text, offset, plan)));
         }
     }
 
     private static String toSingleLine(String text) {
         return CharMatcher.whitespace().or(CharMatcher.javaIsoControl()).trimAndCollapseFrom(text, ' ');
     }
+
+    /** Returns the text for a log, which keeps no literals. A statement that was not understood may have unquoted ones. */
+    
+
+private static String redactText(RequestText text, int offset, @Nullable Plan plan) {
+        return plan == null
+                ? "<redacted>"
+                : LiteralRedaction.redactStatement(text.getString(), offset, plan.parserOptions(), StatementRequest.MAX_DISPLAY_LENGTH);
+    }
+
 }

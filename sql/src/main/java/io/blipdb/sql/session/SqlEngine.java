@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.RequestText;
 import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
@@ -199,9 +200,9 @@ public final class SqlEngine implements AutoCloseable {
         return status;
     }
 
-    /** Guesses from earlier statements whether {@code text}, from {@code startIndex} on, is a plain query of tables. */
-    public boolean isKnownQuery(byte[] text, int startIndex) {
-        return TemplatePlan.hasSnapshotQuery(planCache.getShapes().guessTemplate(text, startIndex));
+    /** Guesses from earlier statements whether {@code text} is a plain query of tables. */
+    public boolean isKnownQuery(RequestText text) {
+        return TemplatePlan.hasSnapshotQuery(planCache.getShapes().guessTemplate(text));
     }
 
     /** Returns the number of statements that clients have sent. */

@@ -34,7 +34,8 @@ final class StatementExecution {
     StatementExecution(Session session, StatementRequest request) {
         this.session = session;
         this.request = request;
-        control = new ExecutionControl(session.getEngine().getWorkers());
+        ExecutionControl blocked = request.findBlockedControl();
+control = blocked != null ? blocked : new ExecutionControl(session.getEngine().getWorkers());
         attempt = new StatementAttempt(session, request, control);
         pipeline = new StatementPipeline(session, request, control, attempt);
     }

@@ -211,7 +211,7 @@ final class StatementPipeline {
             session.getDelayedRequestGuard().checkRequest();
         }
         boolean isLong = plan.workHistory().predictsLongExecution();
-        needsWorker |= plan.isDefinition() || request.isLarge() || isLong;
+        needsWorker |= plan.isDefinition() || request.isLarge() || isLong || request.findBlockedControl() != null;
         CompletableFuture<?> snapshot = plan.usesTransaction() ? beginInTransaction(plan, isLong) : null;
         setLockPolicy(plan);
         return snapshot;

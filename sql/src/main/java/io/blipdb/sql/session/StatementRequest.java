@@ -41,14 +41,14 @@ final class StatementRequest {
     /** Longer text is scanned, parsed and executed on a worker thread. */
     static final int MAX_EVENT_LOOP_TEXT_LENGTH = 32 * 1024;
 
-    private static final int MAX_DISPLAY_LENGTH = 2000;
+    static final int MAX_DISPLAY_LENGTH = 2000;
     private static final int ERROR_EXCERPT_LENGTH = 80;
 
     private final RequestText text;
     private final int offset;
     private final @Nullable StatementSource preparedSource;
     private final long startNanos;
-    private @Nullable CompletableFuture<@Nullable Void> barrier;
+    private @Nullable BatchedQuery batchedQuery;
     private int replayCount;
     private @Nullable TransactionReplay replay;
     private @Nullable StatementTrace originalTrace;
@@ -87,9 +87,7 @@ final class StatementRequest {
         return new StatementRequest(text, offset, null);
     }
 
-    static StatementRequest ofQuery(RequestText text, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {
-        StatementRequest request = new StatementRequest(text, 0, null, arrivalNanos);
-        request.barrier = barrier;
+    static StatementRequest ofQuery(BatchedQuery query) { StatementRequest request = new StatementRequest(query.getText(), 0, null, query.getArrivalNanos()); request.batchedQuery = query;
         return request;
     }
 
@@ -226,9 +224,10 @@ final class StatementRequest {
 
     /** Returns a read barrier that was requested after the statement had arrived, or null. */
     @Nullable
-    CompletableFuture<@Nullable Void> findBarrier() {
-        return barrier;
-    }
+    CompletableFuture<@Nullable Void> findBarrier() { return batchedQuery == null ? null : batchedQuery.getBarrier(); }
+
+/** See {@link BatchedQuery#findBlockedControl}. */
+@Nullable ExecutionControl findBlockedControl() { return batchedQuery == null ? null : batchedQuery.findBlockedControl(); }
 
     long getStartNanos() {
         return startNanos;
@@ -253,12 +252,6 @@ final class StatementRequest {
         return ofText(text, endOffset);
     }
 
-    /** Returns the text for a log, which keeps no literals. A statement that was not understood may have unquoted ones. */
-    String getRedactedText() {
-        return plan == null
-                ? "<redacted>"
-                : LiteralRedaction.redactStatement(text.getString(), offset, plan.parserOptions(), MAX_DISPLAY_LENGTH);
-    }
 
     StatementDigest getDigest(DigestTable table, @Nullable String database) {
         if (plan == null) {
@@ -328,7 +321,7 @@ final class StatementRequest {
     private StatementShape transcodeShape(StatementShape shape, Session session, PlanningSettings settings) {
         CharacterSet clientSet = session.getVariables().getStatementSettings().clientCharacterSet();
         CharacterSet connectionSet = settings.collation().getCharacterSet();
-        if (!ClientText.mayNeedTranscoding(clientSet, connectionSet) || !text.mayNeedTranscoding()) {
+        if (!text.needsTranscoding(clientSet, settings.collation())) {
             return shape;
         }
         String receivedSql = getReceivedSql();

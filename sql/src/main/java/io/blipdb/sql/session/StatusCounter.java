@@ -12,7 +12,8 @@ enum StatusCounter {
     TRANSACTION_REPLAYS("blipdb_transaction_replays"),
     REPLAY_MISMATCHES("blipdb_replay_mismatches"),
     STATEMENT_RESTARTS("blipdb_statement_restarts"),
-    WORKER_TASKS("blipdb_worker_tasks");
+    BATCHED_QUERIES("blipdb_batched_queries"),
+WORKER_TASKS("blipdb_worker_tasks");
 
     private final String variableName;
 

@@ -1,5 +1,6 @@
 package io.blipdb.testkit.routing;
 
+import io.blipdb.sql.parser.RequestText;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,7 +104,7 @@ class QueryBatchTest {
     }
 
     private boolean isKnownQuery() {
-        return cluster.getProcess(node.getId()).getEngine().isKnownQuery(QUERY.getBytes(UTF_8), 0);
+        return cluster.getProcess(node.getId()).getEngine().isKnownQuery(RequestText.of(QUERY));
     }
 
     private long getStatementCount() {

@@ -21,7 +21,8 @@ public final class WorkHistory {
     private final AtomicInteger consecutiveLongCount = new AtomicInteger();
     private volatile boolean hasBeenShort;
     private volatile boolean isWithinShortBudget;
-    private volatile @Nullable StatementDigest digest;
+    private volatile boolean usesSession;
+private volatile @Nullable StatementDigest digest;
 
     /** Returns null until the first execution has ended. */
     public @Nullable StatementDigest findDigest() {
@@ -62,7 +63,12 @@ public final class WorkHistory {
         }
     }
 
-    /** Keeps a statement in its class when its plan is replaced. */
+    /** Returns whether an execution without a session has been discarded, because it had needed one. */
+public boolean usesSession() { return usesSession; }
+
+public void recordSessionUse() { usesSession = true; }
+
+/** Keeps a statement in its class when its plan is replaced. */
     void inheritPrediction(WorkHistory predecessor) {
         hasBeenShort = predecessor.hasBeenShort;
         isWithinShortBudget = predecessor.isWithinShortBudget;

@@ -1,0 +1,68 @@
+package io.blipdb.mysql;
+
+import io.blipdb.sql.session.QueryBatch;
+import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.type.codec.CellSelection;
+import io.blipdb.mysql.packet.Capabilities;
+import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.sql.session.RowOutput;
+import io.blipdb.mysql.result.ResponseWriter;
+import io.blipdb.sql.session.BatchedQuery;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+/** Encodes the responses of one {@link QueryBatch}, one after another in the same buffer. */
+final class BatchResponder implements RowOutput, AutoCloseable {
+    private static final int FIRST_SEQUENCE_ID = 1;
+
+    private final QueryBatch batch;
+    private final PacketWriter packets = new PacketWriter();
+    private @Nullable ResponseWriter responses;
+
+    BatchResponder(QueryBatch batch) {
+        this.batch = batch;
+    }
+
+    /** Returns the response, which is valid until the next call, or null if the session has to execute {@code query}. */
+    @Nullable
+    PacketWriter tryAnswerQuery(BatchedQuery query, IdleConnection connection) {
+        packets.truncate(0);
+        packets.setSequenceId(FIRST_SEQUENCE_ID);
+        responses = new ResponseWriter(packets, connection.session(), new Capabilities(connection.capabilityFlags()));
+        if (!batch.tryExecuteQuery(query, connection.session(), this)) {
+            return null;
+        }
+        getResponses().writeEndOfResult(false);
+        return packets;
+    }
+
+    @Override
+    public void startResultSet(ResultDescription description) {
+        getResponses().startResultSet(description);
+    }
+
+    @Override
+    public void addRow(@Nullable Object[] values) {
+        getResponses().writeRow(values);
+    }
+
+    @Override
+    public void addStoredRow(byte[] row, CellSelection cells) {
+        getResponses().writeStoredRow(row, cells);
+    }
+
+    @Override
+    public boolean isOutputFull() {
+        return packets.getSizeBytes() >= ConnectionOutput.MAX_BUFFERED_BYTES;
+    }
+
+    @Override
+    public void close() {
+        batch.close();
+        packets.truncate(0);
+        packets.releaseBuffer();
+    }
+
+    private ResponseWriter getResponses() {
+        return requireNonNull(responses);
+    }
+}

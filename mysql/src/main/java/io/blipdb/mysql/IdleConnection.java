@@ -1,0 +1,18 @@
+package io.blipdb.mysql;
+
+import io.blipdb.sql.session.IdleSession;
+import java.util.List;
+import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.Progress;
+
+/** What the answer to a query of a {@link QueryBatch} needs of a routed connection. It is valid until the next request. */
+record IdleConnection(IdleSession session, int capabilityFlags, int lastStatementId, ConnectionTimeouts timeouts) {
+    /** Returns what the router learns from such a query. */
+    Progress createProgress() {
+        return new Progress(
+                Progress.MOVABLE | Progress.CLEARS_RECORD,
+                List.of(),
+                RoutedStatus.encode(lastStatementId, 0, CommandDispatcher.NO_CONTINUATION, session::exportStatus),
+                Fields.NO_BYTES);
+    }
+}

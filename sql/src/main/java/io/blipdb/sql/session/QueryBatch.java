@@ -1,0 +1,114 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.replication.Transaction;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import io.blipdb.sql.session.digest.StatementDigest;
+import io.blipdb.replication.StatementControl;
+import org.jspecify.annotations.Nullable;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.parser.StatementShape;
+import java.util.concurrent.CompletableFuture;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.session.plan.TemplatePlan;
+/**
+ * Executes the autocommit queries of many sessions on one snapshot, which follows their shared read barrier. A query needs no
+ * transaction, no {@link StatementPipeline} and only an {@link IdleSession}. Anything unusual leaves it to its session, without
+ * an effect. Only one event loop uses it. See {@code journal/query-batches.md}.
+ */
+public final class QueryBatch implements AutoCloseable {
+    private final SqlEngine engine;
+    private final Transaction transaction;
+
+    /** Null if the batch can execute no query. */
+    private final @Nullable Catalog catalog;
+
+    private int executionCount;
+
+    /** {@code barrier} has completed, or the batch executes no query. */
+    public QueryBatch(SqlEngine engine, Executor eventLoop, CompletableFuture<@Nullable Void> barrier) {
+        this.engine = engine;
+        transaction = engine.getTransactionManager().begin(IsolationLevel.READ_COMMITTED, eventLoop);
+        StatementControl control = transaction.getStatementControl();
+        control.declareSingleQuery();
+        control.setBlockingAllowed(false);
+        Catalog loaded = engine.getLocalCatalog().findLastLoaded();
+        boolean isUsable = control.beginQueryAfter(barrier).state() == Future.State.SUCCESS
+                && loaded != null
+                && loaded.getVersion() == transaction.getCatalogVersion()
+                && !loaded.hasTableLocks();
+        catalog = isUsable ? loaded : null;
+    }
+
+    /**
+     * Adds the rows of {@code query}, whose barrier is that of this batch, to {@code output}. After false, the caller discards
+     * the output and calls {@link Session#executeQuery}.
+     */
+    public boolean tryExecuteQuery(BatchedQuery query, IdleSession session, RowOutput output) {
+        Account account = catalog == null ? null : session.findAccount(catalog);
+        return catalog != null && account != null && tryExecuteQuery(query, session, account, catalog, output);
+    }
+
+    @Override
+    public void close() {
+        transaction.close();
+        engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executionCount);
+    }
+
+    private boolean tryExecuteQuery(
+            BatchedQuery query, IdleSession session, Account account, Catalog snapshotCatalog, RowOutput output) {
+        PlanningSettings settings = session.getPlanningSettings();
+        StatementShape shape = engine.getPlanCache().getShapes().findShape(query.getText(), settings.parserOptions());
+        Plan plan = shape == null ? null : TemplatePlan.findPlan(shape, settings, snapshotCatalog, query.getArrivalNanos());
+        StatementDigest digest = plan == null ? null : plan.workHistory().findDigest();
+        if (shape == null || plan == null || digest == null || !isEligible(plan)
+                || query.getText().needsTranscoding(session.getStatementSettings().clientCharacterSet(), settings.collation())) {
+            return false;
+        }
+        var control = new ExecutionControl(engine.getWorkers());
+        var context = new BatchedQueryContext(session, control, engine.getForcedFallbacks(), output);
+        try {
+            PlanPrivileges.checkInCatalog(plan, account, snapshotCatalog);
+            control.startPhase(false);
+            control.admitExecution(plan.workHistory(), true);
+            output.startResultSet(plan.description());
+            context.executePlan(plan, shape.getParameterValues(), transaction);
+        } catch (WouldBlockException _) {
+            query.setBlockedControl(control);
+            return false;
+        } catch (RuntimeException | StackOverflowError | AssertionError _) {
+            // The session's own execution reports an error. The other executions of this plan would probably be discarded too.
+            plan.workHistory().recordSessionUse();
+            return false;
+        }
+        control.recordCompletion();
+        recordExecution(query, session, plan, digest, context);
+        return true;
+    }
+
+    private static boolean isEligible(Plan plan) {
+        return plan.isSnapshotQuery()
+                && plan.hasResultSet()
+                && plan.ignoredHints().isEmpty()
+                && plan.workHistory().predictsShortExecution()
+                && !plan.workHistory().usesSession();
+    }
+
+    private void recordExecution(
+            BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {
+        long endNanos = System.nanoTime();
+        long elapsedNanos = endNanos - query.getArrivalNanos();
+        executionCount++;
+        engine.getCounter(StatusCounter.STATEMENTS).increment();
+        digest.recordExecution(query.getArrivalNanos(), endNanos);
+        digest.recordResult(0, context.getSentRowCount(), context.getExaminedRowCount(), 0);
+        if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) {
+            SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, plan, elapsedNanos);
+        }
+        session.recordQuery(context.getFoundRowCount(), endNanos);
+    }
+}
