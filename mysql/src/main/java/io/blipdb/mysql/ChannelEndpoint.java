@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.replication.Prefetcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -190,7 +191,15 @@ final class ChannelEndpoint implements FrameListener {
     }
 
     @Override
-    public void onWritable() {
+    public void onFramesAnnounced(int[] streamIds, int count) {
+List<StreamTransport> announced = new ArrayList<>(count);
+for (int index = 0; index < count; index++) { StreamTransport stream = streams.get(streamIds[index]); if (stream != null) { announced.add(stream); } }
+Prefetcher.loadSelected(announced, StreamTransport::getFrequentObjects);
+for (StreamTransport stream : announced) { stream.getFrequentObjects().loadArrays(); }
+}
+
+@Override
+public void onWritable() {
         listStreams().forEach(StreamTransport::continueOutput);
     }
 

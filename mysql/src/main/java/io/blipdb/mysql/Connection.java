@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.FrequentObjects;
 import io.blipdb.sql.session.BatchedQuery;
 import io.blipdb.sql.session.IdleSession;
 import static java.util.Objects.requireNonNull;
@@ -12,7 +13,7 @@ import io.blipdb.router.net.SqlSockets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.session.Prefetcher;
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.buffer.ByteBuf;
@@ -430,10 +431,10 @@ void recordInputActivity() {
         if (hasPriority || requestQueue.tryStartRequest()) {
             dispatcher.dispatchCommand(payload);
         } else {
-            Object[] frequentObjects = session.getFrequentObjects();
+            FrequentObjects frequentObjects = session.listFrequentObjects();
             requestQueue.addRequest(() -> {
-                Prefetcher.loadObject(payload);
-                Prefetcher.loadObjects(frequentObjects);
+                Prefetcher.loadObjects(payload, dispatcher);
+                frequentObjects.loadObjects();
                 dispatchQueuedCommand(payload);
             });
         }

@@ -7,7 +7,7 @@ import io.blipdb.sql.session.BatchedQuery;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.replication.channel.ChannelService;
-import io.blipdb.sql.session.Prefetcher;
+import io.blipdb.replication.Prefetcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -96,17 +96,33 @@ private void addQuery(StreamTransport stream, byte[] packet, RequestText text) {
 
     private void startSlice(List<Query> slice, CompletableFuture<@Nullable Void> barrier) {
         Query[] queries = slice.toArray(new Query[0]);
-        for (Query query : queries) {
-            Prefetcher.loadObject(query.stream());
-            Prefetcher.loadObject(query.packet());
-        }
-        for (Query query : queries) {
-            Prefetcher.loadObject(query.stream().findIdleConnection());
-        }
+prefetchQueries(queries);
         try (var responder = new BatchResponder(new QueryBatch(engine, eventLoop, barrier))) {
             for (Query query : queries) {
                 query.stream().startQuery(query, responder);
             }
         }
     }
+
+/** Each call overlaps the cache misses of one level of references. */
+private static void prefetchQueries(Query[] queries) {
+ @Nullable Object[] objects = new Object[3 * queries.length];
+ for (int index = 0; index < queries.length; index++) {
+   objects[3 * index] = queries[index].stream();
+   objects[3 * index + 1] = queries[index].packet();
+   objects[3 * index + 2] = queries[index].statement();
+ }
+ Prefetcher.loadObjects(objects);
+ @Nullable IdleConnection[] connections = new IdleConnection[queries.length];
+ for (int index = 0; index < queries.length; index++) { connections[index] = queries[index].stream().findIdleConnection(); }
+ Prefetcher.loadObjects((Object[]) connections);
+ for (int index = 0; index < queries.length; index++) {
+   IdleConnection connection = connections[index];
+   if (connection != null) {
+   objects[3 * index] = connection.timeouts();
+   objects[3 * index + 1] = connection.session().getSession();
+   objects[3 * index + 2] = connection.session().getState(); }
+ }
+ Prefetcher.loadObjects(objects);
+}
 }

@@ -7,7 +7,7 @@ import io.blipdb.router.net.DirectSocketWriter;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FrameHandler;
-import io.blipdb.sql.session.Prefetcher;
+import io.blipdb.sql.session.FrequentObjects;
 import io.blipdb.sql.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -39,7 +39,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     private @Nullable DirectSocketWriter directWriter;
 
     /** A copy of the session's reference, so that the prefetch need not wait for the session. */
-    private Object[] frequentObjects = {};
+    private FrequentObjects frequentObjects = FrequentObjects.NONE;
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
     private @Nullable ChannelFuture queuedWrite;
@@ -99,7 +99,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     @Override
     public void finishRequest(PacketWriter packets, boolean isRefused) {
         Session session = connection.getOutput().getSession();
-        frequentObjects = session.getFrequentObjects();
+        frequentObjects = session.listFrequentObjects();
         if (packets.getSizeBytes() > 0) {
             session.getDelayedRequestGuard().recordResponse(connection.getBufferedBytes() > 0);
         }
@@ -149,7 +149,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        Prefetcher.loadObjects(frequentObjects);
+        frequentObjects.loadObjects();
         connection.receiveInput((ByteBuf) message);
     }
 

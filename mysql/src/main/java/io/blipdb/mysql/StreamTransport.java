@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.FrequentObjects;
 import java.util.function.Consumer;
 import io.blipdb.sql.session.BatchedQuery;
 import static com.google.common.base.Preconditions.checkArgument;
@@ -19,7 +20,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PendingCommit;
-import io.blipdb.sql.session.Prefetcher;
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.sql.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -53,7 +54,7 @@ final class StreamTransport implements Transport {
     private final DepartureChecks departureChecks = new DepartureChecks();
 
     /** A copy of the session's reference, so that the prefetch need not wait for the session. */
-    private Object[] frequentObjects = {};
+    private FrequentObjects frequentObjects = FrequentObjects.NONE;
 
     /** Present while a batch can answer the session's queries. Any other request, and any other frame, ends that. */
 private @Nullable IdleConnection idleConnection;
@@ -186,7 +187,10 @@ void startQuery(QueryBatches.Query query, BatchResponder responder) { hasBatched
         }
     }
 
-    void continueOutput() {
+    /** Returns what the next request reads, unless that is probably a query for {@link QueryBatches}. */
+FrequentObjects getFrequentObjects() { return idleConnection == null ? frequentObjects : FrequentObjects.NONE; }
+
+void continueOutput() {
         if (!output.isEmpty()) {
             output.sendItems();
             connection.runGuarded(connection::onWritabilityChanged);
@@ -295,7 +299,7 @@ void startQuery(QueryBatches.Query query, BatchResponder responder) { hasBatched
         wasMovable = exporter.isMovable();
         Progress progress = exporter.finishRequest(isRefused);
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
-        frequentObjects = session.getFrequentObjects();
+        frequentObjects = session.listFrequentObjects();
         expectsAutocommit = session.getState().getTransaction().isAutocommitted();
 sendResponse(progress, packets);
  if (expectsAutocommit && exporter.isMovable() && departureChecks.isEmpty() && output.isEmpty()) { idleConnection = connection.findIdleConnection(); }
@@ -483,7 +487,7 @@ boolean isIdle = connection.isIdle() && !hasBatchedQuery;
 
     private void prepareRequest() {
 idleConnection = null;
-        Prefetcher.loadObjects(frequentObjects);
+        frequentObjects.loadObjects();
         departureChecks.completeChecks(responseCount, false);
     }
 

@@ -177,6 +177,9 @@ public interface Transaction extends AutoCloseable {
 
     boolean hasWrites();
 
+/** Returns the objects that the next statement reads, for {@link Prefetcher#loadObjects}. */
+@Nullable Object[] listFrequentObjects();
+
     Savepoint createSavepoint();
 
     /** Discards the writes made since {@code savepoint}. Reads stay certified and locks stay held. */

@@ -1,5 +1,6 @@
 package io.blipdb.replication.snapshot;
 
+import io.blipdb.replication.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.metrics.Stage;
@@ -74,7 +75,8 @@ public final class CompletionBatch implements AutoCloseable {
                 if (stages != null) {
                     stages.finishStage(Stage.WAKE_UP, startNanos);
                 }
-                completions.forEach(Completion::completeFuture);
+                Prefetcher.loadSelected(completions, Completion::future);
+completions.forEach(Completion::completeFuture);
             };
             try {
                 executor.execute(task);

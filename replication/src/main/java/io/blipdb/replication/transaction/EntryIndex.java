@@ -18,7 +18,10 @@ final class EntryIndex {
         return (int) (end == null ? hash : 31 * hash + SearchKey.hashPrefix(end, end.length));
     }
 
-    int getEntryCount() {
+    /** Returns the array only for a prefetch. */
+Object getBuckets() { return buckets; }
+
+int getEntryCount() {
         return entryCount;
     }
 

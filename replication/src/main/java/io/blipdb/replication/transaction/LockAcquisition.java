@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.Prefetcher;
 import static io.blipdb.replication.transaction.SharedLists.append;
 import static io.blipdb.replication.transaction.SharedLists.concat;
 import static java.util.Objects.requireNonNull;
@@ -152,7 +153,8 @@ final class LockAcquisition {
                 case RESTART_AS_STALE -> throw restarts.restartStaleStatement();
             }
         }
-        return data.getSnapshot().continueAfter(wait, this::resume);
+        @Nullable Object[] frequentObjects = data.listFrequentObjects(this, pending.readKeys);
+return data.getSnapshot().continueAfter(wait, () -> { Prefetcher.loadObjects(frequentObjects); return resume(); });
     }
 
     private CompletableFuture<@Nullable Void> resume() {

@@ -79,7 +79,13 @@ public final class ReplicatedTransaction implements Transaction {
         return isolationLevel;
     }
 
-    TransactionStatements getStatements() {
+    @Override
+public @Nullable Object[] listFrequentObjects() {
+ TransactionData data = statements.findData();
+ return data == null || statements.hasEnded() ? new Object[] {this, statements, settings, snapshot} : data.listFrequentObjects(this, statements);
+}
+
+TransactionStatements getStatements() {
         return statements;
     }
 

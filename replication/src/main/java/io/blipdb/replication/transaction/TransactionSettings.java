@@ -42,7 +42,9 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
         return TimeUnit.NANOSECONDS.convert(policy.waitTimeout());
     }
 
-    boolean hasLockOwner() {
+    @Nullable LockOwner findLockOwner() { return lockOwner; }
+
+boolean hasLockOwner() {
         return lockOwner != null;
     }
 

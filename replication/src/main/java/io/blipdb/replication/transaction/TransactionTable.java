@@ -129,7 +129,12 @@ final class TransactionTable {
         return firstIndex;
     }
 
-    AccessSet getAccessSet() {
+    EntryIndex getIndex() { return index; }
+
+/** Returns all writes in their order. The caller must not modify the list. */
+List<Write> getWrites() { return writes; }
+
+AccessSet getAccessSet() {
         return accesses;
     }
 

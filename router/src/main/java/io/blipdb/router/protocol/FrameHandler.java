@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameHandler extends ByteToMessageDecoder implements FrameSink {
     private static final int INITIAL_BATCH_BYTES = 16 * 1024;
+private static final int MAX_ANNOUNCED_COUNT = 16;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
     private final Channel channel;
     private final Consumer<Throwable> failureHandler;
     private final FrameListener listener;
     private final Runnable flushTask = this::flushBatch;
-    private @Nullable ByteBuf batch;
+    private final int[] announcedStreamIds = new int[MAX_ANNOUNCED_COUNT];
+private @Nullable ByteBuf batch;
 
     /** {@code failureHandler} is told why the channel is about to be closed. */
     public FrameHandler(
@@ -86,7 +88,8 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         boolean hasFrame = true;
-        while (hasFrame && channel.isOpen()) {
+        for (int announcedCount = 0; hasFrame && channel.isOpen(); announcedCount--) {
+ if (announcedCount == 0) { announcedCount = FrameCodec.peekStreamIds(input, announcedStreamIds); listener.onFramesAnnounced(announcedStreamIds, announcedCount); }
             hasFrame = FrameCodec.readFrame(input, listener);
         }
     }

@@ -10,7 +10,10 @@ public interface FrameListener {
      */
     void onFrame(FrameType type, int streamId, ByteBuf body);
 
-    /** Tells the dialing side that the TLS handshake has ended. {@link FrameType#READY} also needs a commit. */
+    /** Names the streams of the next {@code count} frames, so that the CPU cache misses on their objects can overlap. */
+default void onFramesAnnounced(int[] streamIds, int count) {}
+
+/** Tells the dialing side that the TLS handshake has ended. {@link FrameType#READY} also needs a commit. */
     default void onConnected() {}
 
     void onWritable();

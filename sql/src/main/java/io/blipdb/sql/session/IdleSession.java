@@ -66,10 +66,10 @@ public final class IdleSession implements SessionSummary {
         SessionStatus.ofIdleSession(lockOwnerId, -1, foundRowCount, lastInsertId).writeTo(output);
     }
 
-    /** Starts to load the objects that {@link #recordQuery} writes. The next atomic instruction would wait for each of them. */
-public void prefetchSession() { Prefetcher.loadObject(session); Prefetcher.loadObject(state); }
+    /** Returns an object that {@link #recordQuery} writes. */
+public SessionState getState() { return state; }
 
-Session getSession() {
+public Session getSession() {
         return session;
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.StatementSettings;
@@ -93,7 +94,7 @@ public final class Session implements SessionSummary, AutoCloseable {
     private @Nullable List<AccountName> selectedRoles;
     private @Nullable SessionSettings cachedSettings;
     private long settingsVersion;
-    private Object[] frequentObjects = {};
+    private FrequentObjects frequentObjects = FrequentObjects.NONE;
     private long accountCatalogVersion;
     private long checkedPrimaryLossCount;
     private long idleSinceNanos = System.nanoTime();
@@ -246,10 +247,12 @@ public @Nullable IdleSession findIdleSession() {
         return settingsVersion;
     }
 
-    /** Returns the argument of {@link Prefetcher#loadObjects} for this session. A login or a reset replaces it. */
-    public Object[] getFrequentObjects() {
-        return frequentObjects;
-    }
+    /** Returns what a visit after the next wait will read. */
+public FrequentObjects listFrequentObjects() {
+ Transaction open = state.getTransaction().findTransaction();
+ TransactionRecord record = recorder.findRecord();
+ return open == null && record == null ? frequentObjects : new FrequentObjects(frequentObjects.ofConnection(), open == null ? FrequentObjects.NONE.ofTransaction() : open.listFrequentObjects(), record, record == null ? null : record.getMemory());
+}
 
     public SessionState getState() {
         return state;
@@ -799,7 +802,7 @@ if (SlowQueryLog.isSlow(getStatementSettings(), elapsedNanos)) { SlowQueryLog.re
         migration.prepareTransaction(state.getTransaction());
         getVariables().setNames(loginCollation);
         state.setDatabase(database);
-        frequentObjects = Stream.of(
+        Object[] ofConnection = Stream.of(
                         client.listFrequentObjects(),
                         List.of(
                                 this,
@@ -811,8 +814,8 @@ if (SlowQueryLog.isSlow(getStatementSettings(), elapsedNanos)) { SlowQueryLog.re
                                 delayedRequestGuard,
                                 privilegeLease),
                         state.listFrequentObjects())
-                .flatMap(List::stream)
-                .toArray();
+                .flatMap(List::stream).toArray();
+frequentObjects = new FrequentObjects(ofConnection, FrequentObjects.NONE.ofTransaction(), null, null);
     }
 
     private SessionState createState() {

@@ -80,7 +80,9 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-    boolean isRepeatable() {
+    ExecutionContext getContext() { return context; }
+
+boolean isRepeatable() {
         return context.isRepeatable();
     }
 

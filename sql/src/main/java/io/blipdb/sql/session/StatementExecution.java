@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.concurrent.CompletableFuture;
@@ -148,14 +149,12 @@ control = blocked != null ? blocked : new ExecutionControl(session.getEngine().g
 
     private void awaitFuture(CompletableFuture<?> future) {
         Client client = session.getClient();
-        Object[] frequentObjects = session.getFrequentObjects();
-        future.whenComplete((_, failure) -> {
+        FrequentObjects frequentObjects = session.listFrequentObjects();
+        Object[] statementObjects = {this, request, attempt, attempt.getContext(), control, pipeline, pipeline.getCommits()};
+future.whenComplete((_, failure) -> {
             // The statements of other connections have displaced these objects meanwhile.
-            Prefetcher.loadObject(request);
-            Prefetcher.loadObject(attempt);
-            Prefetcher.loadObject(control);
-            Prefetcher.loadObject(pipeline);
-            Prefetcher.loadObjects(frequentObjects);
+            Prefetcher.loadObjects(statementObjects);
+            frequentObjects.loadObjects();
             client.runOnEventLoop(() -> endWait(future, failure));
         });
     }

@@ -169,7 +169,7 @@ public record Plan(
         return changesData()
                 || ((hasLockingRead || !usesTransaction())
                         && !(syntax instanceof Statement.Explain)
-                        && tableUses.stream().anyMatch(TableUse::exclusive));
+                        && hasExclusiveUse());
     }
 
     public boolean isCall() {
@@ -221,4 +221,9 @@ public record Plan(
                         || (syntax instanceof SessionStatement.Use(String database)
                                 && !Database.isPublicName(database)));
     }
+
+private boolean hasExclusiveUse() {
+ for (int index = 0; index < tableUses.size(); index++) { if (tableUses.get(index).exclusive()) { return true; } }
+ return false;
+}
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.record;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.variable.SessionMemory;
 import java.util.ArrayList;
@@ -13,15 +15,21 @@ public final class TransactionRecord {
 
     private static final int STATEMENT_OVERHEAD_BYTES = 160;
 
-    private final SessionSettings startSettings;
+    /** Unlike a list, it lets a statement be added without a read of older objects, which have left the CPU's cache. */
+private record Link(RecordedStatement statement, @Nullable Link previous) {}
+
+private final SessionSettings startSettings;
     private final SessionStatus startStatus;
-    private final List<RecordedStatement> statements = new ArrayList<>();
+    private final long startBytes;
     private final SessionMemory memory = new SessionMemory();
-    private long statementBytes;
+    private @Nullable Link lastLink;
+private int statementCount;
+private long statementBytes;
 
     public TransactionRecord(SessionSettings startSettings, SessionStatus startStatus) {
         this.startSettings = startSettings;
         this.startStatus = startStatus;
+startBytes = startSettings.sizeBytes() + startStatus.estimateSizeBytes();
     }
 
     public SessionSettings getStartSettings() {
@@ -33,18 +41,16 @@ public final class TransactionRecord {
     }
 
     public List<RecordedStatement> getStatements() {
-        return Collections.unmodifiableList(statements);
+        return listStatements(0);
     }
 
     public int getStatementCount() {
-        return statements.size();
+        return statementCount;
     }
 
     /** Returns the traces of the statements from {@code fromIndex} on. */
     public List<StatementTrace> listTraces(int fromIndex) {
-        return fromIndex == statements.size() - 1
-                ? List.of(statements.getLast().trace())
-                : statements.subList(fromIndex, statements.size()).stream()
+        return fromIndex == statementCount - 1 ? List.of(requireNonNull(lastLink).statement().trace()) : listStatements(fromIndex).stream()
                         .map(RecordedStatement::trace)
                         .toList();
     }
@@ -57,17 +63,26 @@ public final class TransactionRecord {
     public boolean tryAddStatement(RecordedStatement statement, long sizeBytes) {
         long newStatementBytes = statementBytes + STATEMENT_OVERHEAD_BYTES + sizeBytes;
         long additionalBytes =
-                startSettings.sizeBytes() + startStatus.estimateSizeBytes() + newStatementBytes - memory.getUsedBytes();
+                startBytes + newStatementBytes - memory.getUsedBytes();
         if (newStatementBytes > MAX_SIZE_BYTES || !memory.tryAddUsage(additionalBytes)) {
             return false;
         }
 
         statementBytes = newStatementBytes;
-        statements.add(statement);
+        lastLink = new Link(statement, lastLink);
+statementCount++;
         return true;
     }
 
-    public void releaseMemory() {
+    public SessionMemory getMemory() { return memory; }
+
+public void releaseMemory() {
         memory.releaseAll();
     }
+
+private List<RecordedStatement> listStatements(int fromIndex) {
+ List<RecordedStatement> statements = new ArrayList<>();
+ for (Link link = lastLink; link != null && statements.size() < statementCount - fromIndex; link = link.previous()) { statements.add(link.statement()); }
+ return statements.reversed();
+}
 }

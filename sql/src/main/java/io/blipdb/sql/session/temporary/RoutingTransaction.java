@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 record RoutingTransaction(Transaction replicated, TemporaryStore store) implements Transaction {
     @Override
     public IsolationLevel getIsolationLevel() {
-        return replicated.getIsolationLevel();
-    }
+        return replicated.getIsolationLevel(); }
+
+@Override
+public @Nullable Object[] listFrequentObjects() { return replicated.listFrequentObjects(); }
 
     @Override
     public StatementControl getStatementControl() {
@@ -250,4 +252,6 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     private static boolean isTemporary(byte[] key) {
         return Ints.fromByteArray(key) >= CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID;
     }
+
+
 }
