@@ -1,15 +1,17 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.QueryBatch;
-import io.blipdb.sql.session.plan.ResultDescription;
-import io.blipdb.sql.type.codec.CellSelection;
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
-import io.blipdb.sql.session.RowOutput;
 import io.blipdb.mysql.result.ResponseWriter;
 import io.blipdb.sql.session.BatchedQuery;
+import io.blipdb.sql.session.QueryBatch;
+import io.blipdb.sql.session.RowOutput;
+import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.type.codec.CellSelection;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Encodes the responses of one {@link QueryBatch}, one after another in the same buffer. */
 final class BatchResponder implements RowOutput, AutoCloseable {
     private static final int FIRST_SEQUENCE_ID = 1;

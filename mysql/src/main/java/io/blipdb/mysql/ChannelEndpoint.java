@@ -1,10 +1,10 @@
 package io.blipdb.mysql;
 
-import io.blipdb.replication.Prefetcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.protocol.ChannelHandshake;
@@ -192,14 +192,21 @@ final class ChannelEndpoint implements FrameListener {
 
     @Override
     public void onFramesAnnounced(int[] streamIds, int count) {
-List<StreamTransport> announced = new ArrayList<>(count);
-for (int index = 0; index < count; index++) { StreamTransport stream = streams.get(streamIds[index]); if (stream != null) { announced.add(stream); } }
-Prefetcher.loadSelected(announced, StreamTransport::getFrequentObjects);
-for (StreamTransport stream : announced) { stream.getFrequentObjects().loadArrays(); }
-}
+        List<StreamTransport> announced = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            StreamTransport stream = streams.get(streamIds[index]);
+            if (stream != null) {
+                announced.add(stream);
+            }
+        }
+        Prefetcher.loadSelected(announced, StreamTransport::getFrequentObjects);
+        for (StreamTransport stream : announced) {
+            stream.getFrequentObjects().loadArrays();
+        }
+    }
 
-@Override
-public void onWritable() {
+    @Override
+    public void onWritable() {
         listStreams().forEach(StreamTransport::continueOutput);
     }
 

@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.BatchedQuery;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.mysql.result.ResponseWriter;
@@ -13,6 +12,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ClientText;
 import io.blipdb.sql.parser.RequestText;
+import io.blipdb.sql.session.BatchedQuery;
 import io.blipdb.sql.session.QueuedRequest;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
@@ -165,7 +165,7 @@ final class CommandDispatcher {
     }
 
     /** Like {@link #dispatchCommand} for COM_QUERY. */
-void dispatchQuery(BatchedQuery query) {
+    void dispatchQuery(BatchedQuery query) {
         statements.forgetExecutedHandle();
         responses.setRowFormat(RowFormat.TEXT);
         session.executeQuery(query);
@@ -213,7 +213,9 @@ void dispatchQuery(BatchedQuery query) {
         return sizeBytes > QUERY_TEXT_INDEX
                         && sizeBytes <= MAX_SHORT_QUERY_BYTES
                         && input.getIntLE(input.readerIndex()) == sizeBytes - PacketWriter.HEADER_BYTES
-                        && input.getByte(input.readerIndex() + PacketWriter.HEADER_BYTES) == COM_QUERY && input.getByte(input.writerIndex() - 1) != 0 ? ByteBufUtil.getBytes(input)
+                        && input.getByte(input.readerIndex() + PacketWriter.HEADER_BYTES) == COM_QUERY
+                        && input.getByte(input.writerIndex() - 1) != 0
+                ? ByteBufUtil.getBytes(input)
                 : null;
     }
 

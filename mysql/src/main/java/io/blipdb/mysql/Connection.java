@@ -1,19 +1,19 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.FrequentObjects;
-import io.blipdb.sql.session.BatchedQuery;
-import io.blipdb.sql.session.IdleSession;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.ResultCursor;
 import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.replication.Prefetcher;
+import io.blipdb.sql.session.BatchedQuery;
+import io.blipdb.sql.session.FrequentObjects;
+import io.blipdb.sql.session.IdleSession;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.buffer.ByteBuf;
@@ -311,12 +311,19 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     /** Returns null unless a batch can answer the queries that follow the current response. */
-@Nullable IdleConnection findIdleConnection() {
- IdleSession idle = isClosing || getQueuedInput().isReadable() ? null : session.findIdleSession();
- return idle == null ? null : new IdleConnection(idle, output.getResponses().getCapabilities().flags(), dispatcher.getStatements().getLastId(), timeouts);
-}
+    @Nullable
+    IdleConnection findIdleConnection() {
+        IdleSession idle = isClosing || getQueuedInput().isReadable() ? null : session.findIdleSession();
+        return idle == null
+                ? null
+                : new IdleConnection(
+                        idle,
+                        output.getResponses().getCapabilities().flags(),
+                        dispatcher.getStatements().getLastId(),
+                        timeouts);
+    }
 
-void recordInputActivity() {
+    void recordInputActivity() {
         if (isWaitingForInput()) {
             timeouts.recordActivity();
         }

@@ -1,9 +1,9 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.IdleSession;
-import java.util.List;
 import io.blipdb.router.protocol.Fields;
 import io.blipdb.router.protocol.Progress;
+import io.blipdb.sql.session.IdleSession;
+import java.util.List;
 
 /** What the answer to a query of a {@link QueryBatch} needs of a routed connection. It is valid until the next request. */
 record IdleConnection(IdleSession session, int capabilityFlags, int lastStatementId, ConnectionTimeouts timeouts) {

@@ -15,7 +15,7 @@ final class RequestQueue {
 
     private record Entry(int requestCount, Runnable starter) {}
 
-private final Executor afterNextPoll;
+    private final Executor afterNextPoll;
     private final Queue<Entry> requests = new ArrayDeque<>();
     private int remainingStartCount = MAX_STARTS_PER_POLL;
     private boolean isScheduled;
@@ -25,17 +25,26 @@ private final Executor afterNextPoll;
     }
 
     /** Returns whether a request may start now. If not, the caller passes it to {@link #addRequest}. */
-    boolean tryStartRequest() { return tryStartRequests(1); }
+    boolean tryStartRequest() {
+        return tryStartRequests(1);
+    }
 
-/** Like {@link #tryStartRequest}, for requests that start together. They may exceed the limit. */
-boolean tryStartRequests(int requestCount) { if (isScheduled || remainingStartCount <= 0) { return false; } remainingStartCount -= requestCount;
+    /** Like {@link #tryStartRequest}, for requests that start together. They may exceed the limit. */
+    boolean tryStartRequests(int requestCount) {
+        if (isScheduled || remainingStartCount <= 0) {
+            return false;
+        }
+        remainingStartCount -= requestCount;
         return true;
     }
 
     /** {@code request} must not throw. */
-    void addRequest(Runnable request) { addRequests(1, request); }
+    void addRequest(Runnable request) {
+        addRequests(1, request);
+    }
 
-void addRequests(int requestCount, Runnable starter) { requests.add(new Entry(requestCount, starter));
+    void addRequests(int requestCount, Runnable starter) {
+        requests.add(new Entry(requestCount, starter));
         if (!isScheduled) {
             isScheduled = true;
             afterNextPoll.execute(this::startRequests);
@@ -44,7 +53,11 @@ void addRequests(int requestCount, Runnable starter) { requests.add(new Entry(re
 
     private void startRequests() {
         remainingStartCount = MAX_STARTS_PER_POLL;
-while (remainingStartCount > 0 && !requests.isEmpty()) { Entry entry = requests.remove(); remainingStartCount -= entry.requestCount(); entry.starter().run(); }
+        while (remainingStartCount > 0 && !requests.isEmpty()) {
+            Entry entry = requests.remove();
+            remainingStartCount -= entry.requestCount();
+            entry.starter().run();
+        }
         isScheduled = !requests.isEmpty();
         if (isScheduled) {
             afterNextPoll.execute(this::startRequests);

@@ -1,8 +1,5 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.FrequentObjects;
-import java.util.function.Consumer;
-import io.blipdb.sql.session.BatchedQuery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -18,9 +15,10 @@ import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Progress;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.BatchedQuery;
+import io.blipdb.sql.session.FrequentObjects;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PendingCommit;
-import io.blipdb.replication.Prefetcher;
 import io.blipdb.sql.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -31,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +56,9 @@ final class StreamTransport implements Transport {
     private FrequentObjects frequentObjects = FrequentObjects.NONE;
 
     /** Present while a batch can answer the session's queries. Any other request, and any other frame, ends that. */
-private @Nullable IdleConnection idleConnection;
+    private @Nullable IdleConnection idleConnection;
 
-private @Nullable SessionResumer resumer;
+    private @Nullable SessionResumer resumer;
 
     /** The request that the router has sent right behind its resumption. */
     private byte @Nullable [] deferredInput;
@@ -140,7 +139,9 @@ private @Nullable SessionResumer resumer;
     }
 
     void onFrame(FrameType type, ByteBuf body) {
-if (type != FrameType.INPUT) { idleConnection = null; }
+        if (type != FrameType.INPUT) {
+            idleConnection = null;
+        }
         switch (type) {
             case INPUT -> receiveInput(body);
             case PREVIEW -> {
@@ -179,18 +180,29 @@ if (type != FrameType.INPUT) { idleConnection = null; }
         }
     }
 
-    @Nullable IdleConnection findIdleConnection() { return idleConnection; }
+    @Nullable
+    IdleConnection findIdleConnection() {
+        return idleConnection;
+    }
 
-void startQuery(QueryBatches.Query query, BatchResponder responder) { hasBatchedQuery = false; if (!isEnded && !tryAnswerQuery(query.statement(), responder)) {
-            prepareRequest();
-            connection.receiveAdmittedQuery(query);
+    void startQuery(QueryBatches.Query query, BatchResponder responder) {
+        hasBatchedQuery = false;
+        try {
+            if (!isEnded && !tryAnswerQuery(query.statement(), responder)) {
+                prepareRequest();
+                connection.receiveAdmittedQuery(query);
+            }
+        } catch (RuntimeException | Error failure) {
+            connection.closeAfterInternalError(failure);
         }
     }
 
     /** Returns what the next request reads, unless that is probably a query for {@link QueryBatches}. */
-FrequentObjects getFrequentObjects() { return idleConnection == null ? frequentObjects : FrequentObjects.NONE; }
+    FrequentObjects getFrequentObjects() {
+        return idleConnection == null ? frequentObjects : FrequentObjects.NONE;
+    }
 
-void continueOutput() {
+    void continueOutput() {
         if (!output.isEmpty()) {
             output.sendItems();
             connection.runGuarded(connection::onWritabilityChanged);
@@ -301,8 +313,10 @@ void continueOutput() {
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.listFrequentObjects();
         expectsAutocommit = session.getState().getTransaction().isAutocommitted();
-sendResponse(progress, packets);
- if (expectsAutocommit && exporter.isMovable() && departureChecks.isEmpty() && output.isEmpty()) { idleConnection = connection.findIdleConnection(); }
+        sendResponse(progress, packets);
+        if (expectsAutocommit && exporter.isMovable() && departureChecks.isEmpty() && output.isEmpty()) {
+            idleConnection = connection.findIdleConnection();
+        }
         if (!departureChecks.isEmpty()) {
             requestAcknowledgement(responseCount);
         }
@@ -377,7 +391,7 @@ sendResponse(progress, packets);
             return CompletableFuture.completedFuture(isMoving);
         }
         idleConnection = null;
-boolean isIdle = connection.isIdle() && !hasBatchedQuery;
+        boolean isIdle = connection.isIdle() && !hasBatchedQuery;
         int responseNumber = isIdle ? responseCount : responseCount + 1;
         CompletableFuture<Boolean> check = departureChecks.addCheck(responseNumber);
         if (isIdle || pin != null || hasSentOutput || !exporter.isResumable()) {
@@ -443,7 +457,8 @@ boolean isIdle = connection.isIdle() && !hasBatchedQuery;
     /** Returns false, with no effect, if the session has to execute {@code query}. */
     private boolean tryAnswerQuery(BatchedQuery query, BatchResponder responder) {
         IdleConnection idle = idleConnection;
-        PacketWriter packets = idle == null || endpoint.getLoop().isDraining() ? null : responder.tryAnswerQuery(query, idle);
+        PacketWriter packets =
+                idle == null || endpoint.getLoop().isDraining() ? null : responder.tryAnswerQuery(query, idle);
         if (idle == null || packets == null) {
             return false;
         }
@@ -476,7 +491,7 @@ boolean isIdle = connection.isIdle() && !hasBatchedQuery;
                         body.writeBytes(rest);
                     }));
         }
-}
+    }
 
     private static Consumer<ByteBuf> createResponseWriter(Progress progress, PacketWriter packets) {
         return body -> {
@@ -486,7 +501,7 @@ boolean isIdle = connection.isIdle() && !hasBatchedQuery;
     }
 
     private void prepareRequest() {
-idleConnection = null;
+        idleConnection = null;
         frequentObjects.loadObjects();
         departureChecks.completeChecks(responseCount, false);
     }

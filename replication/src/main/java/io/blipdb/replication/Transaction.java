@@ -177,8 +177,9 @@ public interface Transaction extends AutoCloseable {
 
     boolean hasWrites();
 
-/** Returns the objects that the next statement reads, for {@link Prefetcher#loadObjects}. */
-@Nullable Object[] listFrequentObjects();
+    /** Returns the objects that the next statement reads, for {@link Prefetcher#loadObjects}. */
+    @Nullable
+    Object[] listFrequentObjects();
 
     Savepoint createSavepoint();
 

@@ -1,6 +1,5 @@
 package io.blipdb.mysql.result;
 
-import io.blipdb.sql.session.SessionSummary;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -12,7 +11,7 @@ import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
-import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.SessionSummary;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
@@ -55,7 +54,8 @@ public final class ResponseWriter {
     private int discardOffset;
     private int discardSequenceId;
 
-    public ResponseWriter(PacketWriter writer, SessionSummary session, Capabilities capabilities) { this.capabilities = capabilities;
+    public ResponseWriter(PacketWriter writer, SessionSummary session, Capabilities capabilities) {
+        this.capabilities = capabilities;
         this.writer = writer;
         this.session = session;
     }
@@ -106,10 +106,7 @@ public final class ResponseWriter {
         unsentDescription = description;
         ColumnDefinitions columns = ColumnDefinitions.of(description, getResultCharacterSet());
         rowEncoder = new RowEncoder(
-                writer,
-                rowFormat,
-                columns,
-                session.getStatementSettings().timeZone());
+                writer, rowFormat, columns, session.getStatementSettings().timeZone());
         writeColumnCount(columns);
         writeDefinitions(columns);
         rowsOffset = writer.getSizeBytes();
@@ -214,9 +211,7 @@ public final class ResponseWriter {
     public void writeLocalFileRequest(String fileName) {
         writer.startPacket();
         writer.writeByte(LOCAL_FILE_HEADER);
-        writer.writeBytes(session.getStatementSettings()
-                .clientCharacterSet()
-                .encode(fileName));
+        writer.writeBytes(session.getStatementSettings().clientCharacterSet().encode(fileName));
         writer.endPacket();
     }
 

@@ -1,8 +1,8 @@
 package io.blipdb.replication.snapshot;
 
-import io.blipdb.replication.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.replication.metrics.Stage;
 import io.blipdb.replication.metrics.StageTimers;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ public final class CompletionBatch implements AutoCloseable {
                     stages.finishStage(Stage.WAKE_UP, startNanos);
                 }
                 Prefetcher.loadSelected(completions, Completion::future);
-completions.forEach(Completion::completeFuture);
+                completions.forEach(Completion::completeFuture);
             };
             try {
                 executor.execute(task);

@@ -19,9 +19,11 @@ final class EntryIndex {
     }
 
     /** Returns the array only for a prefetch. */
-Object getBuckets() { return buckets; }
+    Object getBuckets() {
+        return buckets;
+    }
 
-int getEntryCount() {
+    int getEntryCount() {
         return entryCount;
     }
 

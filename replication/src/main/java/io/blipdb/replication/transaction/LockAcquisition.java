@@ -1,12 +1,12 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.Prefetcher;
 import static io.blipdb.replication.transaction.SharedLists.append;
 import static io.blipdb.replication.transaction.SharedLists.concat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
@@ -154,7 +154,10 @@ final class LockAcquisition {
             }
         }
         @Nullable Object[] frequentObjects = data.listFrequentObjects(this, pending.readKeys);
-return data.getSnapshot().continueAfter(wait, () -> { Prefetcher.loadObjects(frequentObjects); return resume(); });
+        return data.getSnapshot().continueAfter(wait, () -> {
+            Prefetcher.loadObjects(frequentObjects);
+            return resume();
+        });
     }
 
     private CompletableFuture<@Nullable Void> resume() {

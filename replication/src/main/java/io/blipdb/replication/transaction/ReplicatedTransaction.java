@@ -80,12 +80,14 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
-public @Nullable Object[] listFrequentObjects() {
- TransactionData data = statements.findData();
- return data == null || statements.hasEnded() ? new Object[] {this, statements, settings, snapshot} : data.listFrequentObjects(this, statements);
-}
+    public @Nullable Object[] listFrequentObjects() {
+        TransactionData data = statements.findData();
+        return data == null || statements.hasEnded()
+                ? new Object[] {this, statements, settings, snapshot}
+                : data.listFrequentObjects(this, statements);
+    }
 
-TransactionStatements getStatements() {
+    TransactionStatements getStatements() {
         return statements;
     }
 

@@ -149,13 +149,31 @@ final class TransactionData {
     }
 
     /** Returns the arguments, and what each statement reads of this transaction. */
-@Nullable Object[] listFrequentObjects(Object first, Object second) {
- TransactionTable current = getTable();
- return new @Nullable Object[] {first, second, this, settings, settings.findLockOwner(), snapshot, updateLocks, undoneInserts,
-  locks, locks.getPending(), locks.getRestarts(), current, current.getIndex(), current.getIndex().getBuckets(), current.getAccessSet(), current.getAccesses(), current.getWrites()};
-}
+    @Nullable
+    Object[] listFrequentObjects(Object first, Object second) {
+        TransactionTable current = getTable();
+        return new @Nullable Object[] {
+            first,
+            second,
+            this,
+            settings,
+            settings.findLockOwner(),
+            snapshot,
+            updateLocks,
+            undoneInserts,
+            locks,
+            locks.getPending(),
+            locks.getRestarts(),
+            current,
+            current.getIndex(),
+            current.getIndex().getBuckets(),
+            current.getAccessSet(),
+            current.getAccesses(),
+            current.getWrites()
+        };
+    }
 
-int getWriteCount() {
+    int getWriteCount() {
         return table == null ? 0 : table.getWriteCount();
     }
 

@@ -42,9 +42,12 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
         return TimeUnit.NANOSECONDS.convert(policy.waitTimeout());
     }
 
-    @Nullable LockOwner findLockOwner() { return lockOwner; }
+    @Nullable
+    LockOwner findLockOwner() {
+        return lockOwner;
+    }
 
-boolean hasLockOwner() {
+    boolean hasLockOwner() {
         return lockOwner != null;
     }
 

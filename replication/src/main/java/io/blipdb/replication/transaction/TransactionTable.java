@@ -129,12 +129,16 @@ final class TransactionTable {
         return firstIndex;
     }
 
-    EntryIndex getIndex() { return index; }
+    EntryIndex getIndex() {
+        return index;
+    }
 
-/** Returns all writes in their order. The caller must not modify the list. */
-List<Write> getWrites() { return writes; }
+    /** Returns all writes in their order. The caller must not modify the list. */
+    List<Write> getWrites() {
+        return writes;
+    }
 
-AccessSet getAccessSet() {
+    AccessSet getAccessSet() {
         return accesses;
     }
 

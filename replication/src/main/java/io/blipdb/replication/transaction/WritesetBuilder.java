@@ -1,12 +1,12 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Annotation;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.Prefetcher;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ChainHeader;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class WritesetBuilder {
     private static final int MAX_PREFETCHED_COUNT = 64;
 
-private WritesetBuilder() {}
+    private WritesetBuilder() {}
 
     static CommitRequest.Encoded buildWriteset(
             long transactionId, @Nullable CommitTag tag, ChainHeader chain, TransactionTable table) {
@@ -68,22 +68,24 @@ private WritesetBuilder() {}
     }
 
     /** The earlier statements of a short transaction have left the CPU's cache. Each loop overlaps the misses of one level. */
-private static void prefetchTable(TransactionTable table) {
- List<Write> writes = table.getWrites();
- if (writes.size() + table.getAccesses().size() > MAX_PREFETCHED_COUNT) { return; }
- Prefetcher.loadObjects(writes.toArray());
- Prefetcher.loadObjects(table.getAccesses().toArray());
- @Nullable Object[] contents = new Object[3 * writes.size()];
- for (int index = 0; index < writes.size(); index++) {
-   Write write = writes.get(index);
-   contents[3 * index] = write.entry();
-   contents[3 * index + 1] = write.access().key();
-   contents[3 * index + 2] = write.value();
- }
- Prefetcher.loadObjects(contents);
-}
+    private static void prefetchTable(TransactionTable table) {
+        List<Write> writes = table.getWrites();
+        if (writes.size() + table.getAccesses().size() > MAX_PREFETCHED_COUNT) {
+            return;
+        }
+        Prefetcher.loadObjects(writes.toArray());
+        Prefetcher.loadObjects(table.getAccesses().toArray());
+        @Nullable Object[] contents = new Object[3 * writes.size()];
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
+            contents[3 * index] = write.entry();
+            contents[3 * index + 1] = write.access().key();
+            contents[3 * index + 2] = write.value();
+        }
+        Prefetcher.loadObjects(contents);
+    }
 
-/** An annotation is added when its row is deleted, but consumers expect such rows in the order of their insertion. */
+    /** An annotation is added when its row is deleted, but consumers expect such rows in the order of their insertion. */
     private static void sortAnnotations(List<Write> writes, TransactionTable table) {
         List<Integer> annotationIndexes = new ArrayList<>();
         for (int index = 0; index < writes.size(); index++) {

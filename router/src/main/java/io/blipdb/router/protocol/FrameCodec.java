@@ -24,18 +24,22 @@ public final class FrameCodec {
     }
 
     /** Stores the stream ids of the next complete frames of {@code source}, and returns their count. It consumes nothing. */
-static int peekStreamIds(ByteBuf source, int[] streamIds) {
- int count = 0;
- for (int index = source.readerIndex(); count < streamIds.length && source.writerIndex() - index >= HEADER_BYTES; count++) {
-   int bodyBytes = source.getInt(index);
-   if (bodyBytes < 0 || bodyBytes > source.writerIndex() - index - HEADER_BYTES) { break; }
-   streamIds[count] = source.getInt(index + HEADER_BYTES - Integer.BYTES);
-   index += HEADER_BYTES + bodyBytes;
- }
- return count;
-}
+    static int peekStreamIds(ByteBuf source, int[] streamIds) {
+        int count = 0;
+        for (int index = source.readerIndex();
+                count < streamIds.length && source.writerIndex() - index >= HEADER_BYTES;
+                count++) {
+            int bodyBytes = source.getInt(index);
+            if (bodyBytes < 0 || bodyBytes > source.writerIndex() - index - HEADER_BYTES) {
+                break;
+            }
+            streamIds[count] = source.getInt(index + HEADER_BYTES - Integer.BYTES);
+            index += HEADER_BYTES + bodyBytes;
+        }
+        return count;
+    }
 
-/** Passes the next frame of {@code source} to {@code listener}, or returns false if it is incomplete. */
+    /** Passes the next frame of {@code source} to {@code listener}, or returns false if it is incomplete. */
     public static boolean readFrame(ByteBuf source, FrameListener listener) {
         if (source.readableBytes() < HEADER_BYTES) {
             return false;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameHandler extends ByteToMessageDecoder implements FrameSink {
     private static final int INITIAL_BATCH_BYTES = 16 * 1024;
-private static final int MAX_ANNOUNCED_COUNT = 16;
+    private static final int MAX_ANNOUNCED_COUNT = 16;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
     private final Channel channel;
@@ -24,7 +24,7 @@ private static final int MAX_ANNOUNCED_COUNT = 16;
     private final FrameListener listener;
     private final Runnable flushTask = this::flushBatch;
     private final int[] announcedStreamIds = new int[MAX_ANNOUNCED_COUNT];
-private @Nullable ByteBuf batch;
+    private @Nullable ByteBuf batch;
 
     /** {@code failureHandler} is told why the channel is about to be closed. */
     public FrameHandler(
@@ -89,7 +89,10 @@ private @Nullable ByteBuf batch;
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         boolean hasFrame = true;
         for (int announcedCount = 0; hasFrame && channel.isOpen(); announcedCount--) {
- if (announcedCount == 0) { announcedCount = FrameCodec.peekStreamIds(input, announcedStreamIds); listener.onFramesAnnounced(announcedStreamIds, announcedCount); }
+            if (announcedCount == 0) {
+                announcedCount = FrameCodec.peekStreamIds(input, announcedStreamIds);
+                listener.onFramesAnnounced(announcedStreamIds, announcedCount);
+            }
             hasFrame = FrameCodec.readFrame(input, listener);
         }
     }

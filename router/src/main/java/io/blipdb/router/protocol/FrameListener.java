@@ -11,9 +11,9 @@ public interface FrameListener {
     void onFrame(FrameType type, int streamId, ByteBuf body);
 
     /** Names the streams of the next {@code count} frames, so that the CPU cache misses on their objects can overlap. */
-default void onFramesAnnounced(int[] streamIds, int count) {}
+    default void onFramesAnnounced(int[] streamIds, int count) {}
 
-/** Tells the dialing side that the TLS handshake has ended. {@link FrameType#READY} also needs a commit. */
+    /** Tells the dialing side that the TLS handshake has ended. {@link FrameType#READY} also needs a commit. */
     default void onConnected() {}
 
     void onWritable();

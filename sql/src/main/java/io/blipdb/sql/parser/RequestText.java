@@ -1,10 +1,10 @@
 package io.blipdb.sql.parser;
 
-import io.blipdb.sql.type.CharacterSet;
-import io.blipdb.sql.type.Collation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,8 @@ public final class RequestText {
     /** The bytes, until the string replaces them, so that a transaction's record retains only one of the two. */
     private Object content;
 
-/** What {@link ShapeCache} has computed from the bytes, or 0. */
-private int shapeHash;
+    /** What {@link ShapeCache} has computed from the bytes, or 0. */
+    private int shapeHash;
 
     private RequestText(Object content, int startIndex, int maxLength, boolean isClientEncoded) {
         this.isClientEncoded = isClientEncoded;
@@ -57,10 +57,11 @@ private int shapeHash;
     }
 
     /** Returns whether {@link ClientText#transcode} may change a statement for a connection with these settings. */
-public boolean needsTranscoding(CharacterSet clientSet, Collation connectionCollation) {
- return ClientText.mayNeedTranscoding(clientSet, connectionCollation.getCharacterSet()) && mayNeedTranscoding(); }
+    public boolean needsTranscoding(CharacterSet clientSet, Collation connectionCollation) {
+        return ClientText.mayNeedTranscoding(clientSet, connectionCollation.getCharacterSet()) && mayNeedTranscoding();
+    }
 
-/** Returns whether each statement has yet to pass {@link ClientText#transcode}, and may be changed by it. */
+    /** Returns whether each statement has yet to pass {@link ClientText#transcode}, and may be changed by it. */
     private boolean mayNeedTranscoding() {
         if (isClientEncoded && content instanceof byte[] bytes) {
             for (int index = startIndex; index < bytes.length; index++) {
@@ -96,7 +97,11 @@ public boolean needsTranscoding(CharacterSet clientSet, Collation connectionColl
         return startIndex;
     }
 
-int getShapeHash() { return shapeHash; }
+    int getShapeHash() {
+        return shapeHash;
+    }
 
-void setShapeHash(int hash) { shapeHash = hash; }
+    void setShapeHash(int hash) {
+        shapeHash = hash;
+    }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class ShapeCache {
 
     private final AtomicReferenceArray<@Nullable ShapeTemplate> templates =
             new AtomicReferenceArray<>(BUCKET_COUNT * BUCKET_SIZE);
-    private final int missesPerAdmission;
+    private volatile int missesPerAdmission;
 
     public ShapeCache() {
         this(DEFAULT_MISSES_PER_ADMISSION);
@@ -30,6 +31,11 @@ public final class ShapeCache {
 
     ShapeCache(int missesPerAdmission) {
         this.missesPerAdmission = missesPerAdmission;
+    }
+
+    @VisibleForTesting
+    public void admitEveryShape() {
+        missesPerAdmission = 1;
     }
 
     /** Returns the same as {@link StatementShape#scan}. */
@@ -91,7 +97,9 @@ public final class ShapeCache {
         return shape;
     }
 
-    private static int getFirstIndex(int hash) { return (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE; }
+    private static int getFirstIndex(int hash) {
+        return (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE;
+    }
 
     private static int getHash(RequestText text, byte[] bytes) {
         int hash = text.getShapeHash();

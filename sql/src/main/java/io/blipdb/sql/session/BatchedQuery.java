@@ -1,8 +1,9 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.parser.RequestText;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A request that is probably a plain query, and that has not reached its session. */
 public final class BatchedQuery {
     private final RequestText text;

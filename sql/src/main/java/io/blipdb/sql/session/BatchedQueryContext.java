@@ -1,28 +1,29 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.executor.Fallback;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.executor.spill.SpillFile;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
+import io.blipdb.sql.executor.write.sequence.ValueClaim;
+import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.variable.StatementSettings;
 import io.blipdb.sql.type.codec.CellSelection;
 import java.io.InputStream;
+import java.util.Set;
 import java.util.function.Predicate;
-import io.blipdb.sql.catalog.QualifiedName;
-import io.blipdb.replication.Transaction;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
-import io.blipdb.sql.executor.SessionMetadata;
-import io.blipdb.sql.expression.SessionAccess;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.blipdb.sql.executor.ResultSink;
-import io.blipdb.sql.parser.ParserOptions;
-import io.blipdb.replication.WouldBlockException;
-import io.blipdb.sql.executor.write.sequence.ValueClaim;
-import io.blipdb.sql.executor.Fallback;
-import io.blipdb.sql.session.variable.StatementSettings;
-import io.blipdb.sql.executor.spill.SpillFile;
+
 /** The context of one query of a {@link QueryBatch}. A service that needs the session, or a warning, ends the execution. */
 final class BatchedQueryContext extends PlanContext implements ResultSink {
     private static final class SessionRequiredException extends RuntimeException {
@@ -38,7 +39,8 @@ final class BatchedQueryContext extends PlanContext implements ResultSink {
     private long foundRowCount;
     private long sentRowCount;
 
-    BatchedQueryContext(IdleSession session, ExecutionControl control, Predicate<Fallback> forcedFallbacks, RowOutput output) {
+    BatchedQueryContext(
+            IdleSession session, ExecutionControl control, Predicate<Fallback> forcedFallbacks, RowOutput output) {
         super(control, forcedFallbacks);
         this.settings = session.getStatementSettings();
         this.output = output;
@@ -104,59 +106,91 @@ final class BatchedQueryContext extends PlanContext implements ResultSink {
         throw new WouldBlockException();
     }
 
-@Override
-public void addWarning(ErrorCode code, String message) { throw new SessionRequiredException(); }
-
-@Override
-public SessionAccess getSession() { throw new SessionRequiredException(); }
-
-@Override
-public SessionMetadata getSessionMetadata() { throw new SessionRequiredException(); }
-
-@Override
-public String getStatementText() { throw new SessionRequiredException(); }
-
-@Override
-public ParserOptions getParserOptions() { throw new SessionRequiredException(); }
-
-@Override
-public @Nullable Object callStrictly(Supplier<@Nullable Object> action) { throw new SessionRequiredException(); }
-
-@Override
-public void disableStrictMode() { throw new SessionRequiredException(); }
-
-@Override
-public void setUpdateResult(long affectedRowCount, long matchedRowCount, long insertId, String information) { throw new SessionRequiredException(); }
-
-@Override
-public AutoIncrementSequence getAutoIncrementSequence(Table table) { throw new SessionRequiredException(); }
-
-@Override
-public ValueClaim getValueClaim(AutoIncrementSequence sequence, long valueCount) { throw new SessionRequiredException(); }
-
-@Override
-public void setGeneratedId(long id) { throw new SessionRequiredException(); }
-
-@Override
-public InputStream openLocalFile(String name) { throw new SessionRequiredException(); }
-
-@Override
-public boolean admitDefinition(Transaction editTransaction, Catalog catalog, Set<QualifiedName> changedTables) { throw new SessionRequiredException(); }
-
-@Override
-public void runBeforeNewTableLocks(QualifiedName table, Runnable creation) { throw new SessionRequiredException(); }
-
-@Override
-public void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName) { throw new SessionRequiredException(); }
-
-@Override
-public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) { throw new SessionRequiredException(); }
-
-private void prepareToSendRow() {
-    if (output.isOutputFull()) {
-        getControl().countFullOutputBuffer();
-        throw new WouldBlockException();
+    @Override
+    public void addWarning(ErrorCode code, String message) {
+        throw new SessionRequiredException();
     }
-    sentRowCount++;
-}
+
+    @Override
+    public SessionAccess getSession() {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public SessionMetadata getSessionMetadata() {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public String getStatementText() {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public ParserOptions getParserOptions() {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public @Nullable Object callStrictly(Supplier<@Nullable Object> action) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public void disableStrictMode() {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public void setUpdateResult(long affectedRowCount, long matchedRowCount, long insertId, String information) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public AutoIncrementSequence getAutoIncrementSequence(Table table) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public ValueClaim getValueClaim(AutoIncrementSequence sequence, long valueCount) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public void setGeneratedId(long id) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public InputStream openLocalFile(String name) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public boolean admitDefinition(Transaction editTransaction, Catalog catalog, Set<QualifiedName> changedTables) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public void runBeforeNewTableLocks(QualifiedName table, Runnable creation) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName) {
+        throw new SessionRequiredException();
+    }
+
+    @Override
+    public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) {
+        throw new SessionRequiredException();
+    }
+
+    private void prepareToSendRow() {
+        if (output.isOutputFull()) {
+            getControl().countFullOutputBuffer();
+            throw new WouldBlockException();
+        }
+        sentRowCount++;
+    }
 }

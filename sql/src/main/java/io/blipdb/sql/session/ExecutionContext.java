@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.variable.StatementSettings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -16,10 +15,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.Fallback;
-import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.ResultSink;
-import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
@@ -41,25 +37,20 @@ import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.Diagnostics;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.GlobalVariables;
+import io.blipdb.sql.session.variable.StatementSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.TypedValue;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +82,7 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
 
     ExecutionContext(Session session, ExecutionControl control) {
         super(control, session.getEngine().getForcedFallbacks());
-this.session = session;
+        this.session = session;
         this.state = session.getState();
         this.control = control;
     }
@@ -149,15 +140,18 @@ this.session = session;
     @Override
     public void preventRepetition() {
         control.requireWorkerThread();
-        if (usesTransaction()) { getTransaction().getStatementControl().disableStatementRestart();
+        if (usesTransaction()) {
+            getTransaction().getStatementControl().disableStatementRestart();
         }
         isRepeatable = false;
     }
 
     @Override
-StatementSettings getSettings() { return state.getVariables().getStatementSettings(); }
+    StatementSettings getSettings() {
+        return state.getVariables().getStatementSettings();
+    }
 
-Plan getPlan() {
+    Plan getPlan() {
         return requireNonNull(executedPlan);
     }
 
@@ -291,7 +285,6 @@ Plan getPlan() {
                 ? getInputs().getLockedRows(migration.isReplaying())
                 : null;
     }
-
 
     boolean isRepeatable() {
         return isRepeatable;

@@ -1,13 +1,14 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.state.SessionStatus;
-import io.blipdb.sql.type.codec.ByteWriter;
-import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.account.Account;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.variable.StatementSettings;
+import io.blipdb.sql.type.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
-import io.blipdb.sql.account.Account;
+
 /**
  * All that a {@link QueryBatch} reads of a session, in one object instead of thirty that are out of the CPU's cache. The session is in
  * autocommit mode, and has no transaction, lock, condition or statement limit. The copy is valid until the session's next request.
@@ -63,13 +64,16 @@ public final class IdleSession implements SessionSummary {
 
     /** Like {@link SessionMigration#exportStatus}, after a query of a batch. */
     public void exportStatus(ByteWriter output) {
-        SessionStatus.ofIdleSession(lockOwnerId, -1, foundRowCount, lastInsertId).writeTo(output);
+        SessionStatus.ofIdleSession(lockOwnerId, -1, foundRowCount, lastInsertId)
+                .writeTo(output);
     }
 
     /** Returns an object that {@link #recordQuery} writes. */
-public SessionState getState() { return state; }
+    public SessionState getState() {
+        return state;
+    }
 
-public Session getSession() {
+    public Session getSession() {
         return session;
     }
 
@@ -83,7 +87,6 @@ public Session getSession() {
         return foundRowCount;
     }
 
-    
     void recordQuery(long newFoundRowCount, long endNanos) {
         foundRowCount = newFoundRowCount;
         state.setFoundRowCount(newFoundRowCount);

@@ -1,19 +1,21 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.executor.RowWork;
-import java.util.function.Predicate;
-import io.blipdb.replication.Transaction;
-import io.blipdb.sql.executor.StatementContext;
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneId;
-import io.blipdb.sql.executor.MemoryAccount;
-import io.blipdb.sql.executor.Fallback;
-import java.time.Instant;
-import java.util.IdentityHashMap;
-import io.blipdb.sql.session.variable.StatementSettings;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.executor.Fallback;
+import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.executor.RowWork;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.session.variable.StatementSettings;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The services for the execution of a plan that need only the statement's settings and its {@link ExecutionControl}. */
 abstract sealed class PlanContext implements StatementContext permits ExecutionContext, BatchedQueryContext {
     private static final double MICROS_PER_SECOND = 1e6;
@@ -40,13 +42,22 @@ abstract sealed class PlanContext implements StatementContext permits ExecutionC
         executionCache = null;
     }
 
-    ExecutionControl getControl() { return control; }
+    ExecutionControl getControl() {
+        return control;
+    }
 
-    @Nullable Object[] getParameters() { return parameters; }
+    @Nullable
+    Object[] getParameters() {
+        return parameters;
+    }
 
-    boolean usesTransaction() { return transaction != null; }
+    boolean usesTransaction() {
+        return transaction != null;
+    }
 
-    void setStatementTime(@Nullable Instant time) { statementTime = time; }
+    void setStatementTime(@Nullable Instant time) {
+        statementTime = time;
+    }
 
     @Override
     public @Nullable Object getParameter(int index) {

@@ -1,20 +1,26 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.IsolationLevel;
-import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.session.state.PlanningSettings;
-import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.audit.AuditedUsers;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.parser.StatementShape;
+import io.blipdb.sql.session.digest.StatementDigest;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.plan.TemplatePlan;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import io.blipdb.sql.session.digest.StatementDigest;
-import io.blipdb.replication.StatementControl;
 import org.jspecify.annotations.Nullable;
-import io.blipdb.sql.account.Account;
-import io.blipdb.sql.parser.StatementShape;
-import java.util.concurrent.CompletableFuture;
-import io.blipdb.replication.WouldBlockException;
-import io.blipdb.sql.session.plan.TemplatePlan;
+
 /**
  * Executes the autocommit queries of many sessions on one snapshot, which follows their shared read barrier. A query needs no
  * transaction, no {@link StatementPipeline} and only an {@link IdleSession}. Anything unusual leaves it to its session, without
@@ -27,6 +33,7 @@ public final class QueryBatch implements AutoCloseable {
     /** Null if the batch can execute no query. */
     private final @Nullable Catalog catalog;
 
+    private final AuditedUsers auditedUsers;
     private int executionCount;
 
     /** {@code barrier} has completed, or the batch executes no query. */
@@ -39,9 +46,11 @@ public final class QueryBatch implements AutoCloseable {
         Catalog loaded = engine.getLocalCatalog().findLastLoaded();
         boolean isUsable = control.beginQueryAfter(barrier).state() == Future.State.SUCCESS
                 && loaded != null
-                && loaded.getVersion() == transaction.getCatalogVersion()
+                && isSnapshotCatalog(loaded)
                 && !loaded.hasTableLocks();
         catalog = isUsable ? loaded : null;
+        auditedUsers =
+                (AuditedUsers) requireNonNull(engine.getGlobalVariables().getValue(SystemVariable.BLIPDB_AUDIT_USERS));
     }
 
     /**
@@ -50,7 +59,10 @@ public final class QueryBatch implements AutoCloseable {
      */
     public boolean tryExecuteQuery(BatchedQuery query, IdleSession session, RowOutput output) {
         Account account = catalog == null ? null : session.findAccount(catalog);
-        return catalog != null && account != null && tryExecuteQuery(query, session, account, catalog, output);
+        return catalog != null
+                && account != null
+                && !auditedUsers.containsUser(account.name().user())
+                && tryExecuteQuery(query, session, account, catalog, output);
     }
 
     @Override
@@ -59,14 +71,28 @@ public final class QueryBatch implements AutoCloseable {
         engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executionCount);
     }
 
+    private boolean isSnapshotCatalog(Catalog candidate) {
+        try {
+            return candidate.getVersion() == transaction.getCatalogVersion();
+        } catch (TransactionException _) {
+            // The node has stopped, which each session reports.
+            return false;
+        }
+    }
+
     private boolean tryExecuteQuery(
             BatchedQuery query, IdleSession session, Account account, Catalog snapshotCatalog, RowOutput output) {
         PlanningSettings settings = session.getPlanningSettings();
         StatementShape shape = engine.getPlanCache().getShapes().findShape(query.getText(), settings.parserOptions());
-        Plan plan = shape == null ? null : TemplatePlan.findPlan(shape, settings, snapshotCatalog, query.getArrivalNanos());
+        Plan plan =
+                shape == null ? null : TemplatePlan.findPlan(shape, settings, snapshotCatalog, query.getArrivalNanos());
         StatementDigest digest = plan == null ? null : plan.workHistory().findDigest();
-        if (shape == null || plan == null || digest == null || !isEligible(plan)
-                || query.getText().needsTranscoding(session.getStatementSettings().clientCharacterSet(), settings.collation())) {
+        if (shape == null
+                || plan == null
+                || digest == null
+                || !isEligible(plan)
+                || query.getText()
+                        .needsTranscoding(session.getStatementSettings().clientCharacterSet(), settings.collation())) {
             return false;
         }
         var control = new ExecutionControl(engine.getWorkers());
@@ -81,7 +107,8 @@ public final class QueryBatch implements AutoCloseable {
             query.setBlockedControl(control);
             return false;
         } catch (RuntimeException | StackOverflowError | AssertionError _) {
-            // The session's own execution reports an error. The other executions of this plan would probably be discarded too.
+            // The session's own execution reports an error. The other executions of this plan would probably be
+            // discarded too.
             plan.workHistory().recordSessionUse();
             return false;
         }

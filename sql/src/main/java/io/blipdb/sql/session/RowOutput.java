@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.codec.CellSelection;
 import org.jspecify.annotations.Nullable;
+
 /** Buffers a result set for a client. */
 public interface RowOutput {
     void startResultSet(ResultDescription description);

@@ -1,9 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.record.TransactionRecord;
-import io.blipdb.sql.session.state.SessionStatus;
-import io.blipdb.sql.session.state.PlanningSettings;
-import io.blipdb.sql.session.variable.StatementSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,9 +23,13 @@ import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.record.SessionSettings;
+import io.blipdb.sql.session.record.TransactionRecord;
+import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.state.ProgramScope;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.state.SessionTransaction;
+import io.blipdb.sql.session.variable.StatementSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.Collation;
@@ -154,16 +154,26 @@ public final class Session implements SessionSummary, AutoCloseable {
     }
 
     /** Like {@link #executeText}. An autocommit query uses the barrier of {@code query}. */
-public void executeQuery(BatchedQuery query) { migration.startRequest(StatementRequest.ofQuery(query)); }
+    public void executeQuery(BatchedQuery query) {
+        migration.startRequest(StatementRequest.ofQuery(query));
+    }
 
-/** Returns null unless a {@link QueryBatch} can execute the next queries. The last request must have ended. */
-public @Nullable IdleSession findIdleSession() {
- Account effective = account;
- if (effective == null || effective.statementLimits() != null || holdsSessionLocks || call != null || batch != null
-   || !logins.isConfirmed() || state.getTransaction().isOpen()) { return null; }
- SessionStatus status = state.copyStatus();
- return status.isIdle() ? new IdleSession(this, status, effective, accountCatalogVersion) : null;
-}
+    /** Returns null unless a {@link QueryBatch} can execute the next queries. The last request must have ended. */
+    public @Nullable IdleSession findIdleSession() {
+        Account effective = account;
+        if (effective == null
+                || effective.statementLimits() != null
+                || holdsSessionLocks
+                || isPasswordExpired
+                || call != null
+                || batch != null
+                || !logins.isConfirmed()
+                || state.getTransaction().isOpen()) {
+            return null;
+        }
+        SessionStatus status = state.copyStatus();
+        return status.isIdle() ? new IdleSession(this, status, effective, accountCatalogVersion) : null;
+    }
 
     public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {
         migration.startRequest(StatementRequest.ofPrepared(statement, parameters));
@@ -248,11 +258,17 @@ public @Nullable IdleSession findIdleSession() {
     }
 
     /** Returns what a visit after the next wait will read. */
-public FrequentObjects listFrequentObjects() {
- Transaction open = state.getTransaction().findTransaction();
- TransactionRecord record = recorder.findRecord();
- return open == null && record == null ? frequentObjects : new FrequentObjects(frequentObjects.ofConnection(), open == null ? FrequentObjects.NONE.ofTransaction() : open.listFrequentObjects(), record, record == null ? null : record.getMemory());
-}
+    public FrequentObjects listFrequentObjects() {
+        Transaction open = state.getTransaction().findTransaction();
+        TransactionRecord record = recorder.findRecord();
+        return open == null && record == null
+                ? frequentObjects
+                : new FrequentObjects(
+                        frequentObjects.ofConnection(),
+                        open == null ? FrequentObjects.NONE.ofTransaction() : open.listFrequentObjects(),
+                        record,
+                        record == null ? null : record.getMemory());
+    }
 
     public SessionState getState() {
         return state;
@@ -263,23 +279,35 @@ public FrequentObjects listFrequentObjects() {
     }
 
     @Override
-public StatementSettings getStatementSettings() { return getVariables().getStatementSettings(); }
+    public StatementSettings getStatementSettings() {
+        return getVariables().getStatementSettings();
+    }
 
-@Override
-public PlanningSettings getPlanningSettings() { return state.getPlanningSettings(); }
+    @Override
+    public PlanningSettings getPlanningSettings() {
+        return state.getPlanningSettings();
+    }
 
-@Override
-public long getConditionCount() { return state.getDiagnostics().getTotalCount(); }
+    @Override
+    public long getConditionCount() {
+        return state.getDiagnostics().getTotalCount();
+    }
 
-@Override
-public boolean isInTransaction() { return state.getTransaction().isOpen(); }
+    @Override
+    public boolean isInTransaction() {
+        return state.getTransaction().isOpen();
+    }
 
-@Override
-public boolean isAutocommitEnabled() { return getVariables().isAutocommitEnabled(); }
+    @Override
+    public boolean isAutocommitEnabled() {
+        return getVariables().isAutocommitEnabled();
+    }
 
-void setIdleSinceNanos(long nanos) { idleSinceNanos = nanos; }
+    void setIdleSinceNanos(long nanos) {
+        idleSinceNanos = nanos;
+    }
 
-public void setMultiStatementsAllowed(boolean allowed) {
+    public void setMultiStatementsAllowed(boolean allowed) {
         isMultiStatementsAllowed = allowed;
         onSettingsChanged();
     }
@@ -681,7 +709,10 @@ public void setMultiStatementsAllowed(boolean allowed) {
         idleSinceNanos = System.nanoTime();
         if (isFinal && !request.isReplay()) {
             long elapsedNanos = idleSinceNanos - request.getStartNanos();
-if (SlowQueryLog.isSlow(getStatementSettings(), elapsedNanos)) { SlowQueryLog.recordStatement(this, request.getRequestText(), request.getOffset(), request.findPlan(), elapsedNanos); }
+            if (SlowQueryLog.isSlow(getStatementSettings(), elapsedNanos)) {
+                SlowQueryLog.recordStatement(
+                        this, request.getRequestText(), request.getOffset(), request.findPlan(), elapsedNanos);
+            }
             getDigest(request).recordExecution(request.getStartNanos(), idleSinceNanos);
         }
         if (isClosed) {
@@ -814,8 +845,9 @@ if (SlowQueryLog.isSlow(getStatementSettings(), elapsedNanos)) { SlowQueryLog.re
                                 delayedRequestGuard,
                                 privilegeLease),
                         state.listFrequentObjects())
-                .flatMap(List::stream).toArray();
-frequentObjects = new FrequentObjects(ofConnection, FrequentObjects.NONE.ofTransaction(), null, null);
+                .flatMap(List::stream)
+                .toArray();
+        frequentObjects = new FrequentObjects(ofConnection, FrequentObjects.NONE.ofTransaction(), null, null);
     }
 
     private SessionState createState() {

@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.StatementSettings;
+
 /** What the encoding of a response depends on. */
 public interface SessionSummary {
     StatementSettings getStatementSettings();

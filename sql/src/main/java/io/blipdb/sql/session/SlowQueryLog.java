@@ -1,16 +1,15 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.LiteralRedaction;
-import io.blipdb.sql.session.variable.StatementSettings;
-import org.jspecify.annotations.Nullable;
-import io.blipdb.sql.session.plan.Plan;
-import io.blipdb.sql.parser.RequestText;
 import com.google.common.base.CharMatcher;
 import com.google.common.util.concurrent.RateLimiter;
+import io.blipdb.sql.parser.LiteralRedaction;
+import io.blipdb.sql.parser.RequestText;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.variable.StatementSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
-import io.blipdb.sql.session.variable.SystemVariables;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +23,12 @@ final class SlowQueryLog {
 
     private SlowQueryLog() {}
 
-    static boolean isSlow(StatementSettings settings, long elapsedNanos) { return elapsedNanos > settings.slowStatementNanos(); }
+    static boolean isSlow(StatementSettings settings, long elapsedNanos) {
+        return elapsedNanos > settings.slowStatementNanos();
+    }
 
-/** Records the slow statement at {@code offset} of {@code text}. {@code plan} is null if it was not understood. */
-static void recordStatement(Session session, RequestText text, int offset, @Nullable Plan plan, long elapsedNanos) {
+    /** Records the slow statement at {@code offset} of {@code text}. {@code plan} is null if it was not understood. */
+    static void recordStatement(Session session, RequestText text, int offset, @Nullable Plan plan, long elapsedNanos) {
         session.getEngine().getCounter(StatusCounter.SLOW_STATEMENTS).increment();
         if (!session.getVariables().isEnabled(SystemVariable.SLOW_QUERY_LOG)) {
             return;
@@ -52,12 +53,10 @@ static void recordStatement(Session session, RequestText text, int offset, @Null
     }
 
     /** Returns the text for a log, which keeps no literals. A statement that was not understood may have unquoted ones. */
-    
-
-private static String redactText(RequestText text, int offset, @Nullable Plan plan) {
+    private static String redactText(RequestText text, int offset, @Nullable Plan plan) {
         return plan == null
                 ? "<redacted>"
-                : LiteralRedaction.redactStatement(text.getString(), offset, plan.parserOptions(), StatementRequest.MAX_DISPLAY_LENGTH);
+                : LiteralRedaction.redactStatement(
+                        text.getString(), offset, plan.parserOptions(), StatementRequest.MAX_DISPLAY_LENGTH);
     }
-
 }

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.RequestText;
 import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
@@ -22,6 +21,7 @@ import io.blipdb.sql.executor.Fallback;
 import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.session.SessionRegistry.KillRequest;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
@@ -282,6 +282,12 @@ public final class SqlEngine implements AutoCloseable {
     @VisibleForTesting
     public void forceFallbacks(Predicate<Fallback> isForced) {
         forcedFallbacks = isForced;
+    }
+
+    /** Treats a statement as frequent from its second execution on. */
+    @VisibleForTesting
+    public void admitEveryShape() {
+        planCache.getShapes().admitEveryShape();
     }
 
     Predicate<Fallback> getForcedFallbacks() {

@@ -80,9 +80,11 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-    ExecutionContext getContext() { return context; }
+    ExecutionContext getContext() {
+        return context;
+    }
 
-boolean isRepeatable() {
+    boolean isRepeatable() {
         return context.isRepeatable();
     }
 

@@ -36,7 +36,9 @@ final class StatementExecution {
         this.session = session;
         this.request = request;
         ExecutionControl blocked = request.findBlockedControl();
-control = blocked != null ? blocked : new ExecutionControl(session.getEngine().getWorkers());
+        control = blocked != null
+                ? blocked
+                : new ExecutionControl(session.getEngine().getWorkers());
         attempt = new StatementAttempt(session, request, control);
         pipeline = new StatementPipeline(session, request, control, attempt);
     }
@@ -150,8 +152,10 @@ control = blocked != null ? blocked : new ExecutionControl(session.getEngine().g
     private void awaitFuture(CompletableFuture<?> future) {
         Client client = session.getClient();
         FrequentObjects frequentObjects = session.listFrequentObjects();
-        Object[] statementObjects = {this, request, attempt, attempt.getContext(), control, pipeline, pipeline.getCommits()};
-future.whenComplete((_, failure) -> {
+        Object[] statementObjects = {
+            this, request, attempt, attempt.getContext(), control, pipeline, pipeline.getCommits()
+        };
+        future.whenComplete((_, failure) -> {
             // The statements of other connections have displaced these objects meanwhile.
             Prefetcher.loadObjects(statementObjects);
             frequentObjects.loadObjects();

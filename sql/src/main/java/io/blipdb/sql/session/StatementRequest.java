@@ -9,7 +9,6 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.parser.ClientText;
-import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
@@ -87,7 +86,9 @@ final class StatementRequest {
         return new StatementRequest(text, offset, null);
     }
 
-    static StatementRequest ofQuery(BatchedQuery query) { StatementRequest request = new StatementRequest(query.getText(), 0, null, query.getArrivalNanos()); request.batchedQuery = query;
+    static StatementRequest ofQuery(BatchedQuery query) {
+        StatementRequest request = new StatementRequest(query.getText(), 0, null, query.getArrivalNanos());
+        request.batchedQuery = query;
         return request;
     }
 
@@ -224,10 +225,15 @@ final class StatementRequest {
 
     /** Returns a read barrier that was requested after the statement had arrived, or null. */
     @Nullable
-    CompletableFuture<@Nullable Void> findBarrier() { return batchedQuery == null ? null : batchedQuery.getBarrier(); }
+    CompletableFuture<@Nullable Void> findBarrier() {
+        return batchedQuery == null ? null : batchedQuery.getBarrier();
+    }
 
-/** See {@link BatchedQuery#findBlockedControl}. */
-@Nullable ExecutionControl findBlockedControl() { return batchedQuery == null ? null : batchedQuery.findBlockedControl(); }
+    /** See {@link BatchedQuery#findBlockedControl}. */
+    @Nullable
+    ExecutionControl findBlockedControl() {
+        return batchedQuery == null ? null : batchedQuery.findBlockedControl();
+    }
 
     long getStartNanos() {
         return startNanos;
@@ -251,7 +257,6 @@ final class StatementRequest {
     StatementRequest createNextRequest() {
         return ofText(text, endOffset);
     }
-
 
     StatementDigest getDigest(DigestTable table, @Nullable String database) {
         if (plan == null) {

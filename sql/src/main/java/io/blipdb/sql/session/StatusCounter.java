@@ -13,7 +13,7 @@ enum StatusCounter {
     REPLAY_MISMATCHES("blipdb_replay_mismatches"),
     STATEMENT_RESTARTS("blipdb_statement_restarts"),
     BATCHED_QUERIES("blipdb_batched_queries"),
-WORKER_TASKS("blipdb_worker_tasks");
+    WORKER_TASKS("blipdb_worker_tasks");
 
     private final String variableName;
 

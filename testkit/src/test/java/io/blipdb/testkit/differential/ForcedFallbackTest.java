@@ -7,7 +7,6 @@ import io.blipdb.testkit.differential.FallbackSchedule.Interruption;
 import io.blipdb.testkit.differential.Outcome.Detail;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
@@ -39,7 +38,7 @@ class ForcedFallbackTest extends SeededWorkloads {
     private EmbeddedServer testedServer;
 
     @BeforeEach
-    void startServers(@TempDir Path spillDirectory, TestInfo test) throws IOException, SQLException {
+    void startServers(@TempDir Path spillDirectory, TestInfo test) throws Exception {
         SCHEDULE.reset(
                 31 * Long.getLong("differential.firstSeed", 1)
                         + test.getDisplayName().hashCode(),
@@ -47,9 +46,17 @@ class ForcedFallbackTest extends SeededWorkloads {
                         .filter(entry -> test.getDisplayName().contains(entry.getKey()))
                         .flatMap(entry -> entry.getValue().stream())
                         .collect(toSet()));
-        referenceServer = new EmbeddedServer(spillDirectory, null);
-        testedServer = new EmbeddedServer(spillDirectory, SCHEDULE);
+        referenceServer = new EmbeddedServer(spillDirectory, null, false);
+        testedServer = new EmbeddedServer(spillDirectory, SCHEDULE, isRouted());
         servers = ServerPair.ofBlipDbServers(referenceServer.getPort(), testedServer.getPort());
+    }
+
+    boolean isRouted() {
+        return false;
+    }
+
+    EmbeddedServer getTestedServer() {
+        return testedServer;
     }
 
     @AfterAll

@@ -105,6 +105,7 @@ record InterruptingLayers(FallbackSchedule schedule) {
                     schedule.beginStatement(kind == StatementKind.QUERY || kind == StatementKind.CONTENDED_QUERY);
                     isRepeatable = true;
                 }
+                case "beginQueryAfter" -> schedule.beginStatement(false);
                 case "setKeepsLocksAfterFailedCommit" -> keepsLocks = (Boolean) arguments[0];
                 case "disableStatementRestart" -> isRepeatable = false;
                 case "get", "lockRow" -> {

@@ -28,6 +28,7 @@ final class ServerPair implements AutoCloseable {
     private final List<String> transcript = new ArrayList<>();
 
     private Protocol protocol = Protocol.TEXT;
+    private int queryExecutionCount = 1;
     private int statementCount;
     private int errorCount;
 
@@ -49,6 +50,11 @@ final class ServerPair implements AutoCloseable {
 
     void setProtocol(Protocol newProtocol) {
         protocol = newProtocol;
+    }
+
+    /** Makes {@link #compareStatement} execute each SELECT in the text protocol {@code count} times. */
+    void setQueryExecutionCount(int count) {
+        queryExecutionCount = count;
     }
 
     /** Returns the fraction of statements that MySQL rejected. Equal errors say little about a result. */
@@ -75,6 +81,15 @@ final class ServerPair implements AutoCloseable {
 
     /** Returns whether both servers gave the same outcome. */
     boolean compareStatement(String sql, Outcome.Detail detail) {
+        int executionCount = protocol == Protocol.TEXT && sql.startsWith("SELECT") ? queryExecutionCount : 1;
+        boolean isSame = true;
+        for (int count = 0; count < executionCount && isSame; count++) {
+            isSame = compareExecution(sql, detail);
+        }
+        return isSame;
+    }
+
+    private boolean compareExecution(String sql, Outcome.Detail detail) {
         List<String> errorMessages = Collections.synchronizedList(new ArrayList<>());
         CompletableFuture<Outcome> reference =
                 CompletableFuture.supplyAsync(() -> executeStatement(referenceServer, sql, detail, errorMessages));

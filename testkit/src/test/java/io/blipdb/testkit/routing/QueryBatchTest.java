@@ -1,10 +1,9 @@
 package io.blipdb.testkit.routing;
 
-import io.blipdb.sql.parser.RequestText;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;

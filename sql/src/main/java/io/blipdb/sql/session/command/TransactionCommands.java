@@ -84,9 +84,11 @@ final class TransactionCommands {
     static TransactionCharacteristics overrideCharacteristics(
             TransactionCharacteristics base, @Nullable String isolationLevel, @Nullable Boolean readOnly) {
         if (isolationLevel == null && readOnly == null) {
-// Sessions share this instance, so it stays in the CPU's cache.
-return base; }
-return new TransactionCharacteristics( isolationLevel == null
+            // Sessions share this instance, so it stays in the CPU's cache.
+            return base;
+        }
+        return new TransactionCharacteristics(
+                isolationLevel == null
                         ? base.isolationLevel()
                         : TransactionCharacteristics.parseIsolationLevel(isolationLevel),
                 readOnly == null ? base.readOnly() : readOnly);

@@ -222,8 +222,12 @@ public record Plan(
                                 && !Database.isPublicName(database)));
     }
 
-private boolean hasExclusiveUse() {
- for (int index = 0; index < tableUses.size(); index++) { if (tableUses.get(index).exclusive()) { return true; } }
- return false;
-}
+    private boolean hasExclusiveUse() {
+        for (int index = 0; index < tableUses.size(); index++) {
+            if (tableUses.get(index).exclusive()) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

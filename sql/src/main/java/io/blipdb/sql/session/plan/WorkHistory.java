@@ -22,7 +22,7 @@ public final class WorkHistory {
     private volatile boolean hasBeenShort;
     private volatile boolean isWithinShortBudget;
     private volatile boolean usesSession;
-private volatile @Nullable StatementDigest digest;
+    private volatile @Nullable StatementDigest digest;
 
     /** Returns null until the first execution has ended. */
     public @Nullable StatementDigest findDigest() {
@@ -64,11 +64,15 @@ private volatile @Nullable StatementDigest digest;
     }
 
     /** Returns whether an execution without a session has been discarded, because it had needed one. */
-public boolean usesSession() { return usesSession; }
+    public boolean usesSession() {
+        return usesSession;
+    }
 
-public void recordSessionUse() { usesSession = true; }
+    public void recordSessionUse() {
+        usesSession = true;
+    }
 
-/** Keeps a statement in its class when its plan is replaced. */
+    /** Keeps a statement in its class when its plan is replaced. */
     void inheritPrediction(WorkHistory predecessor) {
         hasBeenShort = predecessor.hasBeenShort;
         isWithinShortBudget = predecessor.isWithinShortBudget;

@@ -1,12 +1,12 @@
 package io.blipdb.sql.session.record;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.variable.SessionMemory;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The statements of an open transaction, and the state of the session before the first of them. */
 public final class TransactionRecord {
@@ -16,20 +16,21 @@ public final class TransactionRecord {
     private static final int STATEMENT_OVERHEAD_BYTES = 160;
 
     /** Unlike a list, it lets a statement be added without a read of older objects, which have left the CPU's cache. */
-private record Link(RecordedStatement statement, @Nullable Link previous) {}
+    private record Link(
+            RecordedStatement statement, @Nullable Link previous) {}
 
-private final SessionSettings startSettings;
+    private final SessionSettings startSettings;
     private final SessionStatus startStatus;
     private final long startBytes;
     private final SessionMemory memory = new SessionMemory();
     private @Nullable Link lastLink;
-private int statementCount;
-private long statementBytes;
+    private int statementCount;
+    private long statementBytes;
 
     public TransactionRecord(SessionSettings startSettings, SessionStatus startStatus) {
         this.startSettings = startSettings;
         this.startStatus = startStatus;
-startBytes = startSettings.sizeBytes() + startStatus.estimateSizeBytes();
+        startBytes = startSettings.sizeBytes() + startStatus.estimateSizeBytes();
     }
 
     public SessionSettings getStartSettings() {
@@ -50,7 +51,9 @@ startBytes = startSettings.sizeBytes() + startStatus.estimateSizeBytes();
 
     /** Returns the traces of the statements from {@code fromIndex} on. */
     public List<StatementTrace> listTraces(int fromIndex) {
-        return fromIndex == statementCount - 1 ? List.of(requireNonNull(lastLink).statement().trace()) : listStatements(fromIndex).stream()
+        return fromIndex == statementCount - 1
+                ? List.of(requireNonNull(lastLink).statement().trace())
+                : listStatements(fromIndex).stream()
                         .map(RecordedStatement::trace)
                         .toList();
     }
@@ -62,27 +65,32 @@ startBytes = startSettings.sizeBytes() + startStatus.estimateSizeBytes();
      */
     public boolean tryAddStatement(RecordedStatement statement, long sizeBytes) {
         long newStatementBytes = statementBytes + STATEMENT_OVERHEAD_BYTES + sizeBytes;
-        long additionalBytes =
-                startBytes + newStatementBytes - memory.getUsedBytes();
+        long additionalBytes = startBytes + newStatementBytes - memory.getUsedBytes();
         if (newStatementBytes > MAX_SIZE_BYTES || !memory.tryAddUsage(additionalBytes)) {
             return false;
         }
 
         statementBytes = newStatementBytes;
         lastLink = new Link(statement, lastLink);
-statementCount++;
+        statementCount++;
         return true;
     }
 
-    public SessionMemory getMemory() { return memory; }
+    public SessionMemory getMemory() {
+        return memory;
+    }
 
-public void releaseMemory() {
+    public void releaseMemory() {
         memory.releaseAll();
     }
 
-private List<RecordedStatement> listStatements(int fromIndex) {
- List<RecordedStatement> statements = new ArrayList<>();
- for (Link link = lastLink; link != null && statements.size() < statementCount - fromIndex; link = link.previous()) { statements.add(link.statement()); }
- return statements.reversed();
-}
+    private List<RecordedStatement> listStatements(int fromIndex) {
+        List<RecordedStatement> statements = new ArrayList<>();
+        for (Link link = lastLink;
+                link != null && statements.size() < statementCount - fromIndex;
+                link = link.previous()) {
+            statements.add(link.statement());
+        }
+        return statements.reversed();
+    }
 }

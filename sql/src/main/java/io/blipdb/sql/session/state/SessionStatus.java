@@ -37,14 +37,17 @@ public record SessionStatus(
     private static final int DIAGNOSTIC_OVERHEAD_BYTES = 80;
 
     /** Returns the status of a session in autocommit mode that has no transaction, characteristics or conditions. */
-public static SessionStatus ofIdleSession(long lockOwnerId, long rowCount, long foundRowCount, long lastInsertId) {
- return new SessionStatus(true, false, false, null, null, null, lockOwnerId, rowCount, foundRowCount, lastInsertId, null);
-}
+    public static SessionStatus ofIdleSession(long lockOwnerId, long rowCount, long foundRowCount, long lastInsertId) {
+        return new SessionStatus(
+                true, false, false, null, null, null, lockOwnerId, rowCount, foundRowCount, lastInsertId, null);
+    }
 
-/** Returns whether this is a result of {@link #ofIdleSession}. */
-public boolean isIdle() { return equals(ofIdleSession(lockOwnerId, rowCount, foundRowCount, lastInsertId)); }
+    /** Returns whether this is a result of {@link #ofIdleSession}. */
+    public boolean isIdle() {
+        return equals(ofIdleSession(lockOwnerId, rowCount, foundRowCount, lastInsertId));
+    }
 
-/** Returns the status after {@link SessionTransaction#abort} of a transaction with {@code characteristics}. */
+    /** Returns the status after {@link SessionTransaction#abort} of a transaction with {@code characteristics}. */
     public SessionStatus withAbortedTransaction(TransactionCharacteristics characteristics) {
         return new SessionStatus(
                 autocommit,

@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 record RoutingTransaction(Transaction replicated, TemporaryStore store) implements Transaction {
     @Override
     public IsolationLevel getIsolationLevel() {
-        return replicated.getIsolationLevel(); }
+        return replicated.getIsolationLevel();
+    }
 
-@Override
-public @Nullable Object[] listFrequentObjects() { return replicated.listFrequentObjects(); }
+    @Override
+    public @Nullable Object[] listFrequentObjects() {
+        return replicated.listFrequentObjects();
+    }
 
     @Override
     public StatementControl getStatementControl() {
@@ -252,6 +255,4 @@ public @Nullable Object[] listFrequentObjects() { return replicated.listFrequent
     private static boolean isTemporary(byte[] key) {
         return Ints.fromByteArray(key) >= CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID;
     }
-
-
 }
