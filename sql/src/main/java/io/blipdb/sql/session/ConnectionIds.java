@@ -31,6 +31,7 @@ final class ConnectionIds {
     private final AtomicInteger counter;
     private final AtomicLong connectedNanos = new AtomicLong();
     private final Cache<Long, Boolean> reservedIds = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .ticker(connectedNanos::get)
             .expireAfterWrite(RESERVATION_DURATION)
             .build();

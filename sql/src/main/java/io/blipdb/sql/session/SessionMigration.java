@@ -194,7 +194,7 @@ public final class SessionMigration {
         if (tryReplaceEarlierSession(errorHandler)) {
             loadSettings(
                     baseSettings,
-                    base -> takeOverNamedLocks(SessionSettings.decode(latestSettings))
+                    base -> takeOverNamedLocks(SessionSettingsCache.decodeSettings(latestSettings))
                             .thenApply(_ -> base),
                     resultHandler,
                     errorHandler);
@@ -215,7 +215,7 @@ public final class SessionMigration {
         prepareTransaction(session.getState().getTransaction());
         if (tryReplaceEarlierSession(errorHandler)) {
             finishImport(
-                    takeOverNamedLocks(SessionSettings.decode(latestSettings)), _ -> resultHandler.run(), errorHandler);
+                    takeOverNamedLocks(SessionSettingsCache.decodeSettings(latestSettings)), _ -> resultHandler.run(), errorHandler);
         }
     }
 
@@ -401,7 +401,7 @@ public final class SessionMigration {
             Consumer<SqlException> errorHandler) {
         ScheduledExecutorService eventLoop = session.getClient().getEventLoop();
         CatalogTask<SessionSettings> verification = new CatalogTask<>(engine, eventLoop, (catalog, _) -> {
-            SessionSettings settings = SessionSettings.decode(encodedSettings);
+            SessionSettings settings = SessionSettingsCache.decodeSettings(encodedSettings);
             if (catalog.getAccounts().findAccount(settings.account()) == null) {
                 AccountName name = settings.account().name();
                 throw SqlException.withMessage(

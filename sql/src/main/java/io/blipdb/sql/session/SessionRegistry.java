@@ -46,6 +46,13 @@ final class SessionRegistry {
         DEPARTED
     }
 
+    private record Departure(String userName, long nanos) {
+        /** Returns whether the connection may not have reached its next node. */
+        boolean isRecent() {
+            return System.nanoTime() - nanos < DEPARTURE_RETENTION.toNanos();
+        }
+    }
+
     private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
     private final ConnectionIds ids;
 
@@ -58,14 +65,12 @@ final class SessionRegistry {
             .maximumSize(MAX_KILLED_ID_COUNT)
             .build();
 
-    /** The routed connections that have just left this node, and may not have reached their next one. */
-    private final Cache<Long, Boolean> departedIds = Caffeine.newBuilder()
-            .expireAfterWrite(DEPARTURE_RETENTION)
-            .maximumSize(MAX_KILLED_ID_COUNT)
-            .build();
-
-    /** The users of the routed connections that have left this node. A silent router resumes its sessions when it returns. */
-    private final Cache<Long, String> departedUsersById = Caffeine.newBuilder()
+    /**
+     * The routed connections that have left this node. A silent router resumes its sessions when it returns. Waking a
+     * thread for the cache's maintenance would cost a quarter of each move.
+     */
+    private final Cache<Long, Departure> departuresById = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .expireAfterWrite(KILL_RETENTION)
             .maximumSize(MAX_KILLED_ID_COUNT)
             .build();
@@ -172,14 +177,15 @@ final class SessionRegistry {
 
     /** Returns whether {@code request} is permitted to close a connection that has left this node. */
     boolean hasDeparted(KillRequest request) {
-        String userName = departedUsersById.getIfPresent(request.connectionId());
-        return userName != null && !request.queryOnly() && (request.hasSuper() || userName.equals(request.userName()));
+        Departure departure = departuresById.getIfPresent(request.connectionId());
+        return departure != null
+                && !request.queryOnly()
+                && (request.hasSuper() || departure.userName().equals(request.userName()));
     }
 
     void recordDeparture(long id, String userName) {
-        departedUsersById.put(id, userName);
+        departuresById.put(id, new Departure(userName, System.nanoTime()));
         ids.reserveId(id);
-        departedIds.put(id, true);
     }
 
     /**
@@ -188,7 +194,8 @@ final class SessionRegistry {
      */
     boolean isAwaitingMove(KillRequest request, @Nullable Session target) {
         if (target == null) {
-            return departedIds.getIfPresent(request.connectionId()) != null && !isKilled(request.connectionId());
+            Departure departure = departuresById.getIfPresent(request.connectionId());
+            return departure != null && departure.isRecent() && !isKilled(request.connectionId());
         }
         return target.getMigration().isResuming() && (request.queryOnly() || !isPermitted(request, target));
     }

@@ -45,7 +45,7 @@ public final class SystemVariables {
             .filter(variable -> variable.hasSessionValue() && !STATUS_VARIABLES.contains(variable))
             .toList();
 
-    private final @Nullable Object[] values = new Object[SystemVariable.values().length];
+    private final @Nullable Object[] values;
     private final @Nullable SystemVariables globals;
     private final Runnable changeListener;
 
@@ -57,9 +57,12 @@ public final class SystemVariables {
     private SystemVariables(@Nullable SystemVariables globals, Runnable changeListener) {
         this.globals = globals;
         this.changeListener = changeListener;
-        for (SystemVariable variable : SystemVariable.values()) {
-            storeValue(variable, getDefaultValue(variable));
-        }
+        values = globals == null
+                ? Stream.of(SystemVariable.values()).map(SystemVariable::getDefaultValue).toArray()
+                : globals.values.clone();
+        VarHandle.acquireFence();
+        isAutocommitEnabled = isEnabled(SystemVariable.AUTOCOMMIT);
+        lastInsertId = getInteger(SystemVariable.LAST_INSERT_ID);
         statementSettings = StatementSettings.of(this);
     }
 
