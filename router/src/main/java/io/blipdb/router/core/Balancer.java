@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class Balancer {
         private double weight;
         private int activeCount;
         private double shedProbability;
+
+        /** How many active sessions the channel lacked to its share in the latest interval. */
+        private double missingCount;
     }
 
     private final String zone;
@@ -80,27 +84,35 @@ final class Balancer {
     /** Draws among the healthy channels that match {@code filter}. */
     @Nullable
     NodeChannel chooseChannel(Predicate<NodeChannel> filter) {
+        return drawChannel(filter, share -> share.weight);
+    }
+
+    /** Counts one active session of {@code channel}, once an interval. Returns the channel to which it should move, or null. */
+    @Nullable
+    NodeChannel chooseMoveTarget(NodeChannel channel) {
+        Share source = shareByChannel.get(channel);
+        if (source == null) {
+            return null;
+        }
+        source.activeCount++;
+        return random.nextDouble() < source.shedProbability
+                ? drawChannel(_ -> true, share -> share.missingCount)
+                : null;
+    }
+
+    private @Nullable NodeChannel drawChannel(Predicate<NodeChannel> filter, ToDoubleFunction<Share> weightFunction) {
         NodeChannel chosen = null;
         double totalWeight = 0;
         for (Map.Entry<NodeChannel, Share> entry : shareByChannel.entrySet()) {
             if (entry.getKey().isHealthy() && filter.test(entry.getKey())) {
-                totalWeight += entry.getValue().weight;
-                if (random.nextDouble() * totalWeight < entry.getValue().weight) {
+                double weight = weightFunction.applyAsDouble(entry.getValue());
+                totalWeight += weight;
+                if (random.nextDouble() * totalWeight < weight) {
                     chosen = entry.getKey();
                 }
             }
         }
         return chosen;
-    }
-
-    /** Counts one active session of {@code channel}, once an interval, and returns whether it should move. */
-    boolean shouldShedSession(NodeChannel channel) {
-        Share share = shareByChannel.get(channel);
-        if (share == null) {
-            return false;
-        }
-        share.activeCount++;
-        return random.nextDouble() < share.shedProbability;
     }
 
     private double computeWeight(NodeChannel channel, double recoveryFactor) {
@@ -121,9 +133,10 @@ final class Balancer {
             totalCount += share.activeCount;
         }
         for (Share share : shareByChannel.values()) {
+            double expectedCount = totalCount * (totalWeight == 0 ? 1 : share.weight / totalWeight);
+            share.missingCount = Math.max(0, expectedCount - share.activeCount);
             // One session more than the share is no imbalance, so a single client stays where it is.
-            double allowedCount =
-                    TOLERANCE_FACTOR * totalCount * (totalWeight == 0 ? 1 : share.weight / totalWeight) + 1;
+            double allowedCount = TOLERANCE_FACTOR * expectedCount + 1;
             // Half of the excess, because the latency follows the load with a delay.
             share.shedProbability = Math.max(0, 1 - allowedCount / Math.max(1, share.activeCount)) / 2;
             share.activeCount = 0;

@@ -54,7 +54,8 @@ final class ChannelFence {
     }
 
     boolean isDue(long nowNanos) {
-        return sentNumber < requiredNumber
+        // Dormant sessions leave at each tick, and nobody waits for their fence.
+        return (sentNumber < requiredNumber && (hasAwaitedStreams() || nowNanos - sentNanos >= RETRY_DELAY_NANOS))
                 || nowNanos - sentNanos >= (isConfirmed() ? RENEWAL_INTERVAL_NANOS : retryDelayNanos);
     }
 

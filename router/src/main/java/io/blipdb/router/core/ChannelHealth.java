@@ -22,6 +22,7 @@ final class ChannelHealth {
     private long heartbeatCount;
     private long barrierWaitNanos;
     private double latencyNanos;
+    private double roundTripNanos;
     private long burstNanos;
     private boolean isPrimary;
     private boolean hasCompletedBarrier;
@@ -56,7 +57,12 @@ final class ChannelHealth {
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
         long sampleNanos = Math.min(nowNanos - pingNanos + barrierNanos, MAX_SAMPLE_NANOS);
-        latencyNanos += (sampleNanos - latencyNanos) * (latencyNanos == 0 ? 1 : SMOOTHING_FACTOR);
+        latencyNanos = addSample(latencyNanos, sampleNanos);
+        roundTripNanos = addSample(roundTripNanos, Math.min(nowNanos - pingNanos, MAX_SAMPLE_NANOS));
+    }
+
+    private static double addSample(double meanNanos, long sampleNanos) {
+        return meanNanos + (sampleNanos - meanNanos) * (meanNanos == 0 ? 1 : SMOOTHING_FACTOR);
     }
 
     /** A response has shown that the node is outside the primary component, before its next heartbeat does. */
@@ -106,6 +112,11 @@ final class ChannelHealth {
     /** Returns the recent mean time of a round trip and a barrier. */
     long getLatencyNanos() {
         return (long) latencyNanos;
+    }
+
+    /** Returns the part of the latency that each statement pays: the network, and the wait for both event loops. */
+    long getRoundTripNanos() {
+        return (long) roundTripNanos;
     }
 
     /** Returns false until the first heartbeat. */

@@ -87,6 +87,10 @@ final class NodeChannel implements FrameListener {
         return dialNanos;
     }
 
+    long getEvictionTimeoutNanos() {
+        return evictionTimeoutNanos;
+    }
+
     int getStreamCount() {
         return streams.size();
     }

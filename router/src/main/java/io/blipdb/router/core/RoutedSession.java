@@ -290,10 +290,17 @@ public final class RoutedSession {
         probe = null;
         NodeChannel channel = promoted == null ? chooseChannel() : promoted.channel();
         router.setWaiting(this, channel == null);
-        if (channel == null) {
-            return;
+        if (channel != null) {
+            attachStream(promoted == null ? channel.openStream(this) : promoted, promoted != null);
         }
-        Stream opened = promoted == null ? channel.openStream(this) : promoted;
+    }
+
+    /** Returns whether the session has neither a request nor an open transaction, so that nobody waits for its move. */
+    boolean isDormant() {
+        return phase == Phase.IDLE && input.isEmpty() && canRebalance();
+    }
+
+    private void attachStream(Stream opened, boolean isProbe) {
         stream = opened;
         responseCount = 0;
         uncreditedBytes = 0;
@@ -305,7 +312,7 @@ public final class RoutedSession {
                 Fields.writeAddress(body, client.getAddress());
                 body.writeBytes(loginTicket);
             });
-        } else if (promoted != null) {
+        } else if (isProbe) {
             opened.sendFrame(FrameType.PROMOTE);
             sendRequest(opened);
         } else {
@@ -363,10 +370,11 @@ public final class RoutedSession {
         phase = Phase.REPEATABLE;
         lagToleranceNanos = 0;
         hasProbed = false;
-        if (canRebalance() && shouldRebalance(current.channel())) {
+        NodeChannel target = canRebalance() ? chooseMoveTarget(current.channel()) : null;
+        if (target != null) {
             router.countEvent(RouterCounter.BALANCING_MOVES);
             detachStream(current, FrameType.ABANDON, false);
-            attachOrWait();
+            attachStream(target.openStream(this), false);
         } else {
             ByteBuf preview = input.takePreview();
             if (preview != null && current.channel().acceptsPreviews()) {
@@ -380,15 +388,15 @@ public final class RoutedSession {
         return image.isMovable() && !image.hasRecord();
     }
 
-    private boolean shouldRebalance(NodeChannel channel) {
+    private @Nullable NodeChannel chooseMoveTarget(NodeChannel channel) {
         if (!channel.isHealthy()) {
-            return router.hasHealthyChannel();
+            return router.chooseChannel(false);
         }
         if (router.getNowNanos() - nextBalancingNanos < 0) {
-            return false;
+            return null;
         }
         nextBalancingNanos = router.getNowNanos() + BALANCING_INTERVAL_NANOS;
-        return router.getBalancer().shouldShedSession(channel);
+        return router.getBalancer().chooseMoveTarget(channel);
     }
 
     private @Nullable LoginRecord findAuthentication() {

@@ -94,7 +94,7 @@ public final class RouterCore {
         assessChannels(pool.listPooledChannels(), balancer);
         assessChannels(pool.listControlChannels(), controlBalancer);
         if (hasHealthyChannel()) {
-            channels.forEach(RouterCore::evacuateChannel);
+            channels.forEach(ChannelEvacuation::evacuateChannel);
         }
         channels.forEach(NodeChannel::forwardInputIfRecovered);
         channels.forEach(this::sendFenceIfDue);
@@ -129,7 +129,8 @@ public final class RouterCore {
                                 channel.getNode().name(),
                                 channel.isHealthy(),
                                 channel.getStreamCount(),
-                                channel.getHealth().getLatencyNanos()))
+                                channel.getHealth().getLatencyNanos(),
+channel.getHealth().getRoundTripNanos()))
                         .toList());
     }
 
@@ -223,22 +224,6 @@ public final class RouterCore {
     private void assessChannels(List<NodeChannel> channels, Balancer target) {
         FailureDetector.markLaggingChannels(channels, nowNanos);
         target.updateWeights(channels, nowNanos);
-    }
-
-    private static void evacuateChannel(NodeChannel channel) {
-        if (channel.isHealthy()) {
-            return;
-        }
-        if (channel.isFailing()) {
-            channel.fencePendingCloses();
-        }
-        for (Stream stream : channel.listStreams()) {
-            if (channel.isFailing()) {
-                stream.session().onChannelFailing(stream);
-            } else {
-                stream.session().onChannelDraining(stream);
-            }
-        }
     }
 
     private void sendFenceIfDue(NodeChannel channel) {

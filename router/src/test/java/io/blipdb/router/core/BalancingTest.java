@@ -2,64 +2,14 @@ package io.blipdb.router.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
-import io.blipdb.router.protocol.FenceReply;
-import io.blipdb.router.protocol.FenceRequest;
-import io.blipdb.router.protocol.Fields;
-import io.blipdb.router.protocol.FrameListener;
-import io.blipdb.router.protocol.FrameSink;
-import io.blipdb.router.protocol.FrameType;
-import io.blipdb.router.protocol.Heartbeat;
-import io.blipdb.router.protocol.NodeAddress;
-import io.blipdb.router.protocol.NodeDirectory;
-import io.blipdb.router.protocol.Progress;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A router core with 600 active sessions, and three fake nodes of which the first is in its zone. */
-class BalancingTest {
-    private static final int SESSION_COUNT = 600;
-    private static final Progress CHECKPOINT =
-            new Progress(Progress.MOVABLE | Progress.CLEARS_RECORD, List.of(), Fields.NO_BYTES, Fields.NO_BYTES);
-
-    private final List<FakeNode> nodes = List.of(new FakeNode(), new FakeNode(), new FakeNode());
-    private final List<RoutedSession> sessions = new ArrayList<>();
-    private long nowNanos;
-    private long lastChannelId;
-    private final RouterCore core = new RouterCore(
-            new RouterCore.Options(
-                    "own",
-                    List.of(createAddress(0, "own"), createAddress(1, "b"), createAddress(2, "c")),
-                    1,
-                    SESSION_COUNT,
-                    1 << 20,
-                    NodeDirectory.DEFAULT_POOL),
-            (address, listener) -> nodes.get(address.port()).acceptChannel(listener),
-            new Ticker() {
-                @Override
-                public long read() {
-                    return nowNanos;
-                }
-            },
-            new SplittableRandom(1));
-
-    @BeforeEach
-    void connectClients() {
-        runFor(Duration.ofSeconds(6));
-        for (int index = 0; index < SESSION_COUNT; index++) {
-            sessions.add(core.acceptClient(new DiscardingClient()));
-        }
-        runFor(Duration.ofSeconds(5));
+/** Without an eviction timeout, dormant sessions leave a failing channel as soon as the others. */
+class BalancingTest extends FakeNodeFixture {
+    BalancingTest() {
+        super(Duration.ZERO);
     }
 
     @Test
@@ -78,6 +28,16 @@ class BalancingTest {
 
         assertThat(countSessions(1)).isLessThan(SESSION_COUNT / 100);
         assertThat(getCount(RouterCounter.FAILOVER_MOVES)).isZero();
+    }
+
+    @Test
+    void balancingMovesGoOnlyToNodesBelowTheirShare() {
+        nodes.forEach(node -> node.resumptionCount = 0);
+        nodes.get(0).barrierNanos = Duration.ofMillis(4).toNanos();
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(getCount(RouterCounter.BALANCING_MOVES)).isGreaterThan(SESSION_COUNT / 10);
+        assertThat(nodes.get(0).resumptionCount).isZero();
     }
 
     @Test
@@ -180,105 +140,5 @@ class BalancingTest {
         runFor(Duration.ofSeconds(10));
 
         assertThat(countSessions(1)).isBetween(1, SESSION_COUNT / 20);
-    }
-
-    private static NodeAddress createAddress(int index, String zone) {
-        return new NodeAddress("node" + index, zone, "host", index);
-    }
-
-    /** Each session sends a request every 100 ms. */
-    private void runFor(Duration duration) {
-        for (long tick = 0; tick < duration.dividedBy(RouterCore.TICK_INTERVAL); tick++) {
-            nowNanos += RouterCore.TICK_INTERVAL.toNanos();
-            core.onTick();
-            for (int index = (int) (nowNanos / RouterCore.TICK_INTERVAL.toNanos() % 20);
-                    index < sessions.size();
-                    index += 20) {
-                sessions.get(index).onInput(Unpooled.buffer(5).writeIntLE(1).writeByte(0));
-            }
-            nodes.forEach(FakeNode::deliverReplies);
-        }
-    }
-
-    private void pauseAndResume(List<FakeNode> pausedNodes, Duration duration) {
-        pausedNodes.forEach(node -> node.isPaused = true);
-        runFor(duration);
-        pausedNodes.forEach(node -> node.isPaused = false);
-    }
-
-    private int countSessions(int nodeIndex) {
-        return core.getStatus().channels().stream()
-                .filter(channel -> channel.nodeName().equals("node" + nodeIndex))
-                .mapToInt(RouterStatus.ChannelStatus::sessionCount)
-                .sum();
-    }
-
-    private long getCount(RouterCounter counter) {
-        return core.getStatus().counters().get(counter);
-    }
-
-    /** Answers every request with an empty response, and commits nothing. */
-    private final class FakeNode {
-        private final Queue<Runnable> replies = new ArrayDeque<>();
-        private long barrierNanos = Duration.ofMillis(2).toNanos();
-        private long pendingBarrierNanos;
-        private long uptimeNanos = Duration.ofHours(1).toNanos();
-        private boolean isPaused;
-
-        FrameSink acceptChannel(FrameListener listener) {
-            addReply(
-                    listener,
-                    FrameType.READY,
-                    0,
-                    body -> body.writeLong(++lastChannelId).writeLong(0));
-            return new FrameSink() {
-                @Override
-                public void sendFrame(FrameType type, int streamId, Consumer<ByteBuf> bodyWriter) {
-                    switch (type) {
-                        case OPEN, INPUT -> addReply(listener, FrameType.RESPONSE, streamId, CHECKPOINT::writeTo);
-                        case PING ->
-                            addReply(
-                                    listener,
-                                    FrameType.PONG,
-                                    0,
-                                    new Heartbeat(true, false, barrierNanos, pendingBarrierNanos, uptimeNanos)
-                                            ::writeTo);
-                        case FENCE -> {
-                            FenceRequest fence = FenceRequest.readFrom(encodeBody(bodyWriter));
-                            addReply(
-                                    listener,
-                                    FrameType.FENCED,
-                                    0,
-                                    new FenceReply(fence.channelId(), fence.number(), true, Map.of())::writeTo);
-                        }
-                        default -> {}
-                    }
-                }
-
-                @Override
-                public boolean isWritable() {
-                    return true;
-                }
-
-                @Override
-                public void close() {}
-            };
-        }
-
-        void deliverReplies() {
-            while (!isPaused && !replies.isEmpty()) {
-                replies.remove().run();
-            }
-        }
-
-        private void addReply(FrameListener listener, FrameType type, int streamId, Consumer<ByteBuf> bodyWriter) {
-            replies.add(() -> listener.onFrame(type, streamId, encodeBody(bodyWriter)));
-        }
-
-        private static ByteBuf encodeBody(Consumer<ByteBuf> bodyWriter) {
-            ByteBuf body = Unpooled.buffer();
-            bodyWriter.accept(body);
-            return body;
-        }
     }
 }

@@ -56,11 +56,11 @@ final class RouterMonitor implements AdminServer.Endpoint {
         addNodeGauge(
                 "node_latency_seconds",
                 "Recent mean time of a round trip to the node and a read barrier there, on its slowest channel.",
-                channels -> channels.stream()
-                                .mapToLong(ChannelStatus::latencyNanos)
-                                .max()
-                                .orElse(0)
-                        / NANOS_PER_SECOND);
+                channels -> findMaxSeconds(channels, ChannelStatus::latencyNanos));
+        addNodeGauge(
+                "node_round_trip_seconds",
+                "Recent mean time of a round trip to an event loop of the node, on its slowest channel.",
+                channels -> findMaxSeconds(channels, ChannelStatus::roundTripNanos));
         GaugeWithCallback.builder()
                 .name(PREFIX + "pool_healthy_nodes")
                 .help("Nodes of the pool that take new sessions.")
@@ -96,6 +96,10 @@ final class RouterMonitor implements AdminServer.Endpoint {
     private synchronized Response scrapeMetrics() throws IOException {
         threads = statusSource.get();
         return Response.ofMetrics(registry);
+    }
+
+    private static double findMaxSeconds(List<ChannelStatus> channels, ToLongFunction<ChannelStatus> nanos) {
+        return channels.stream().mapToLong(nanos).max().orElse(0) / NANOS_PER_SECOND;
     }
 
     private static long countHealthyNodes(List<RouterStatus> statuses) {
