@@ -24,6 +24,9 @@ public interface LockOwnership {
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
     boolean holdsAcknowledgedLocks();
 
+    /** Returns whether a statement was answered before the grant of a weak lock, which is still outstanding. */
+    boolean awaitsWeakLocks();
+
     /** Returns the id in a {@link LockWait}, or 0 before the first lock or write. On another thread it may be outdated. */
     long getLockId();
 

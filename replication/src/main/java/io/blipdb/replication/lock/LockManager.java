@@ -168,6 +168,9 @@ public final class LockManager {
                     return null;
                 }
                 missingLocks.add(lock);
+            } else if (owner.isCopy) {
+                // Nothing requires the original to keep a weak lock until the takeover.
+                missingLocks.add(lock);
             }
         }
         return owner.weakLocks.hasRoom(missingLocks) && (isReplay || !owner.weakLocks.isBlocked())

@@ -98,6 +98,11 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
     }
 
     @Override
+    public boolean awaitsWeakLocks() {
+        return hasLockOwner() && getLockOwner().hasUngrantedWeakLocks();
+    }
+
+    @Override
     public void prepareMove() {
         getLockOwner().prepareMove();
     }

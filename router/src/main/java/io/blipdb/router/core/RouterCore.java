@@ -130,7 +130,7 @@ public final class RouterCore {
                                 channel.isHealthy(),
                                 channel.getStreamCount(),
                                 channel.getHealth().getLatencyNanos(),
-channel.getHealth().getRoundTripNanos()))
+                                channel.getHealth().getRoundTripNanos()))
                         .toList());
     }
 

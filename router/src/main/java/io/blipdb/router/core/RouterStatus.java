@@ -15,5 +15,6 @@ public record RouterStatus(
         Map<RouterCounter, Long> counters,
         List<ChannelStatus> channels) {
     /** One channel, which may still be connecting. */
-    public record ChannelStatus(String nodeName, boolean isHealthy, int sessionCount, long latencyNanos, long roundTripNanos) {}
+    public record ChannelStatus(
+            String nodeName, boolean isHealthy, int sessionCount, long latencyNanos, long roundTripNanos) {}
 }

@@ -215,7 +215,9 @@ public final class SessionMigration {
         prepareTransaction(session.getState().getTransaction());
         if (tryReplaceEarlierSession(errorHandler)) {
             finishImport(
-                    takeOverNamedLocks(SessionSettingsCache.decodeSettings(latestSettings)), _ -> resultHandler.run(), errorHandler);
+                    takeOverNamedLocks(SessionSettingsCache.decodeSettings(latestSettings)),
+                    _ -> resultHandler.run(),
+                    errorHandler);
         }
     }
 
@@ -257,7 +259,7 @@ public final class SessionMigration {
             replayedLockNames = Set.of();
             prepareTransaction(session.getState().getTransaction());
         }
-        hasReportedRowLocks = session.getState().getTransaction().holdsRowLocks()
+        hasReportedRowLocks = session.getState().getTransaction().reliesOnRowLocks()
                 && (hasReportedRowLocks || !isFenced.getAsBoolean());
     }
 

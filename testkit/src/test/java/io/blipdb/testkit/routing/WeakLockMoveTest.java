@@ -14,11 +14,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A routed transaction whose node fails before or after the grant of its weak locks. All times are virtual. */
 @Timeout(300)
 class WeakLockMoveTest {
     private static final int LOCK_WAIT_TIMEOUT = 1205;
+    private static final int ROW_IS_REFERENCED = 1451;
     private static final Duration EVICTION_TIME = Duration.ofSeconds(15);
     private static final String INSERT = "INSERT INTO booking (event_id) VALUES (1)";
     private static final String DELETE_PARENT = "DELETE FROM event WHERE id = 1";
@@ -90,6 +92,49 @@ class WeakLockMoveTest {
         cluster.runFor(Duration.ofSeconds(2));
         assertThat(router.executeRequest(other, LOCK_BOOKINGS)).containsExactly("1");
         router.executeRequest(other, "DELETE FROM booking; " + DELETE_PARENT);
+    }
+
+    /** The first node hears that the session has left, before the next one takes the locks over. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lockThatWasGrantedAfterItsResponseSurvivesTheMove(boolean hasWaiter) {
+        SimulatedNode node = router.findNode(writer);
+        SimulatedClient other = new ScriptedRouter("other", cluster).openClient();
+        router.executeRequest(other, "USE shop");
+        router.executeRequest(writer, "BEGIN; SELECT id FROM event WHERE id = 2");
+        router.executeRequest(writer, INSERT);
+        cluster.runFor(Duration.ofMillis(20));
+        if (!hasWaiter) {
+            ProcessFaults.stallDevice(cluster.getRoute(node.getId()).responses());
+            cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        }
+
+        var deletion = ScriptedRouter.sendCommand(other, SimulatedClient.COM_QUERY, DELETE_PARENT);
+        cluster.runFor(Duration.ofMillis(20));
+        if (hasWaiter) {
+            router.resetChannels();
+        }
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+
+        assertThat(router.getFailoverMoveCount()).isPositive();
+        assertThat(deletion).isNotDone();
+        router.executeRequest(writer, "COMMIT");
+        assertThat(router.awaitResponse(deletion).errorNumber()).isEqualTo(ROW_IS_REFERENCED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void rollbackAfterTheMoveLeavesNoLock(int delayMillis) {
+        SimulatedNode node = router.findNode(writer);
+        router.executeRequest(writer, "BEGIN; SELECT id FROM event WHERE id = 2");
+        router.executeRequest(writer, INSERT);
+        cluster.runFor(Duration.ofMillis(delayMillis));
+        ProcessFaults.stallDevice(cluster.getRoute(node.getId()).responses());
+
+        router.executeRequest(writer, "ROLLBACK");
+
+        assertThat(router.getFailoverMoveCount()).isPositive();
+        router.executeRequest(writer, "SET innodb_lock_wait_timeout = 1; " + DELETE_PARENT);
     }
 
     private Runnable startFault(Fault fault, SimulatedNode node) {

@@ -160,6 +160,12 @@ public final class SessionTransaction {
         return transaction != null && transaction.getLockOwnership().holdsAcknowledgedLocks();
     }
 
+    /** Like {@link #holdsRowLocks}, but includes the weak locks that are still to be granted. */
+    public boolean reliesOnRowLocks() {
+        // In this order, since a grant may arrive in between.
+        return (transaction != null && transaction.getLockOwnership().awaitsWeakLocks()) || holdsRowLocks();
+    }
+
     NamedSavepoints getSavepoints() {
         return savepoints;
     }

@@ -58,7 +58,9 @@ public final class SystemVariables {
         this.globals = globals;
         this.changeListener = changeListener;
         values = globals == null
-                ? Stream.of(SystemVariable.values()).map(SystemVariable::getDefaultValue).toArray()
+                ? Stream.of(SystemVariable.values())
+                        .map(SystemVariable::getDefaultValue)
+                        .toArray()
                 : globals.values.clone();
         VarHandle.acquireFence();
         isAutocommitEnabled = isEnabled(SystemVariable.AUTOCOMMIT);
