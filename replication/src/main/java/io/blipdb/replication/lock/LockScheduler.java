@@ -214,9 +214,9 @@ final class LockScheduler {
         long[] rank = {QueuedRequest.PREEMPTED_RANK + 1};
         for (Lock lock : awaitedLocks) {
             rank[0] = Math.max(rank[0], queues.chooseRank(holder.memberId, lock));
-            // A node whose waiter has just had its turn queues for the next one.
+            // Nothing records which nodes have had the current turn, so every node queues for the next one.
             var _ = granted.hasConflict(lock, (other, _) -> {
-                rank[0] = Math.max(rank[0], other.grantRank + (other.memberId == holder.memberId ? 1 : 0));
+                rank[0] = Math.max(rank[0], other.grantRank + 1);
                 return false;
             });
         }

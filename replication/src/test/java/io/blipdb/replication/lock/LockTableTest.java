@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,6 +139,32 @@ class LockTableTest {
 
         assertThat(table.getRules().granted().needsScan(range)).isTrue();
         assertThat(table.getRules().isHeld(1, held)).isTrue();
+    }
+
+    @Test
+    void secondWaiterOfANodeIsNotPassedForeverByNodesThatKeepReturning() {
+        var table = new LockTable(BUCKET_COUNT, NO_LISTENER);
+        Lock row = Lock.ofKey(createKey(0), RowLockMode.EXCLUSIVE);
+        // The member of a transaction is its id modulo 4. Member 3 queues twice, and the others again after each grant.
+        IntConsumer request = id -> table.applyCommand(
+                new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, List.of(row)), id % 4, 1, (_, _) -> false);
+        IntStream.of(4, 5, 6, 3, 7).forEach(request);
+        List<Integer> grantedIds = new ArrayList<>();
+
+        while (grantedIds.size() < 9) {
+            int id = (int) table.getHolders().stream()
+                    .filter(LockHolder::hasLocks)
+                    .findFirst()
+                    .orElseThrow()
+                    .transactionId;
+            grantedIds.add(id);
+            table.applyCommand(new LockCommand.Release(id, 0), id % 4, 1, (_, _) -> false);
+            if (id % 4 != 3) {
+                request.accept(id + 4);
+            }
+        }
+
+        assertThat(grantedIds).contains(7);
     }
 
     @Test
