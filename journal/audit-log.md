@@ -17,3 +17,4 @@ A rate limit for failed logins was the first plan against floods. At 10 records 
 Records are written where a statement is planned, not where a request arrives, since a replay sends the same requests again and only the plan tells DDL from a query.
 
 `COMMIT` waits for its record but ignores a failure: a driver takes any error of it for a rollback, while the transaction would still be open.
+So do `DROP` and `TRUNCATE`, which at first were refused too, although they are how an operator frees a full disk.

@@ -12,6 +12,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.SecretRedaction;
 import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.net.InetSocketAddress;
@@ -153,14 +154,21 @@ final class SessionAudit {
             auditLog.appendRecord(category, record);
         } else {
             durability = auditLog.appendDurably(category, record);
-            if (request.onlyEndsTransaction()) {
-                // The client would take an error for the end of a transaction that is still open.
+            if (runsDespiteWriteError(request)) {
                 durability = durability.handle((_, _) -> true);
             }
         }
         var open = new OpenStatement(statementCount, request.getStartNanos(), category, durability);
         setOpenStatement(isFromClient, open);
         return open;
+    }
+
+    /** A client takes an error of COMMIT for the end of its transaction, and an operator has to be able to free a full disk. */
+    private static boolean runsDespiteWriteError(StatementRequest request) {
+        return switch (request.getPlan().syntax()) {
+            case SchemaStatement.DropTable _, SchemaStatement.DropDatabase _, SchemaStatement.TruncateTable _ -> true;
+            default -> request.onlyEndsTransaction();
+        };
     }
 
     private void setOpenStatement(boolean isFromClient, @Nullable OpenStatement open) {

@@ -149,14 +149,16 @@ class SessionAuditTest {
 
         assertThat(clerk.getErrorNumber("DELETE FROM seat")).isEqualTo(1026);
         assertThat(clerk.getErrorNumber("COMMIT")).isZero();
-        assertThat(root.getErrorNumber("DROP TABLE seat")).isEqualTo(1026);
+        assertThat(root.getErrorNumber("RENAME TABLE seat TO sale")).isEqualTo(1026);
         assertThat(database.connect().query("SELECT id FROM seat")).containsExactly("1");
+        assertThat(clerk.getErrorNumber("DROP TABLE seat")).isZero();
 
         Files.delete(directory);
-        while (clerk.getErrorNumber("DO 1") != 0) {
+        while (clerk.getErrorNumber("DO 1") != 0 || root.getErrorNumber("FLUSH PRIVILEGES") != 0) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
         assertThat(readStatements("statements")).contains("DELETE FROM seat -> error 1026", "COMMIT -> ok 0");
+        assertThat(readStatements("changes")).contains("DROP TABLE seat -> ok 0");
     }
 
     /** Returns each statement's text and outcome. */
