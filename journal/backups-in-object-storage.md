@@ -56,7 +56,41 @@ One run each from the release archive, on a store of 1,049 MB of random values. 
 | `verify` | 12.3 s | 29.8 s | 920 MiB | |
 | `restore` | 12.0 s | 28.6 s | 1,033 MiB | |
 
-The command is bound by CPU here, and was not profiled. The share of a link's or disk's rate that it reaches, and its effect on the on-sale's latency, were not measured.
+## Speed
+
+One node with 2.1 GB of `blipdb bench` history, and SeaweedFS in another network namespace, behind a veth pair that `tc tbf` holds to 1 Gbit/s each way. `curl` downloads 124 MB/s over it and the disk writes 1.4 GB/s, so the
+link's limit is 16.9 s. All share four cores of a busy machine. The command comes from the release archive.
+
+**The JDK's AES-GCM ran in Java code.** A profile of `verify` had 86% of its samples in `GHASH` and `CounterMode`. The intrinsics apply only in compiled callers, and a backup makes a few hundred calls, of 8 MiB each.
+
+| Change, by itself | Command | CPU time | Peak RSS |
+|---|---|---|---|
+| The node's JVM options | `verify`, without the link | 34 s | 1,849 MiB |
+| Default JIT options, `-Xmx384m` | The same | 28 s | 525 MiB |
+| And a low compile threshold for the JDK's ciphers, with the serial collector | The same | 11 s | 485 MiB |
+| The node's JVM options | `create` | 40 to 46 s | 1,237 to 1,492 MiB |
+| That threshold and `SoftMaxHeapSize=256m` | `create` | 28 s | 1,015 MiB |
+| That threshold, G1 and `GCTimeRatio=1` (chosen) | `create` | 25 to 30 s | 1,011 to 1,191 MiB |
+| The serial collector instead; or G1 with regions of 32 MiB and `-Xmn96m` | `create` | 27 s; 34 s | 2,907 MiB; 5,903 MiB |
+
+A small young generation was the wrong guess: chunks in flight are promoted, and the old generation grows to its maximum before it is collected. A fixed `-Xmx` would fail on the manifest of a large store.
+
+**The target of 80% of the link is missed at this size:** `create` took 24.2 and 25.2 s, and `restore` 22.9 s. The link carries 118 MB/s while chunks move. `backup list` alone takes 2.4 s, the first backup derives the key twice,
+and the node's verification and the hashing take about 1.3 and 1 s before the first chunk. By those parts a large store would reach about 84%, which was not measured. What remains of the CPU time is SHA-256 (20%; twice for the manifest, once for the signature), MD5 (13%) and the compilers (22%),
+so a 10 Gbit/s link would be bound by the cores. A second backup of the idle store uploaded 0 bytes of chunks.
+
+**The target of 1.5 times the p99 is missed.** `blipdb bench --rate 1000 --duration 20`, with the backup started at the first measured second, and SeaweedFS on tmpfs at idle priority. Runs alternated.
+
+| Backup | Write p50, ms | Write p99, ms |
+|---|---|---|
+| None | 3.7, 3.4, 3.0 | 12, 17, 30 |
+| Default | 9.4, 13.2 | 51, 103 |
+| With the node's JVM options | 11.1 | 65 |
+| `-XX:ActiveProcessorCount=1` | 5.7 | 37 |
+| `nice -n 19` | 4.6 | 27 |
+| `chrt --idle 0` | 3.8, 5.5, 4.6 | 15, 38, 35 |
+
+The cause is the competition for four cores. Idle priority is not the default, because a backup on a busy machine would then never end, and because it does not apply between sessions or control groups that the kernel schedules as groups.
 
 ## The log archive
 
