@@ -42,6 +42,16 @@ final class ExecutionControl {
     private long examinedRowCount;
     private long grantedWeight;
     private long remainingWeight;
+
+    /** {@link #reviewBudget} is due once {@code remainingWeight} is below this, which is not negative. */
+    private long reviewWeight;
+
+    private long intervalStartWeight;
+
+    /** The part of the used weight that stands for CPU time. It affects scheduling, but no result. */
+    private long timedWeight;
+
+    private @Nullable WorkTimer workTimer;
     private boolean isLongRunning;
     private boolean hasExceededEventLoopBudget;
     private @Nullable WorkHistory workHistory;
@@ -65,6 +75,9 @@ final class ExecutionControl {
         canBlock = isOnWorker;
         grantedWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
         remainingWeight = grantedWeight;
+        reviewWeight = grantedWeight - WorkTimer.FIRST_INTERVAL_WEIGHT;
+        timedWeight = 0;
+        workTimer = null;
     }
 
     /** Takes a slot before a long text is planned. An event loop does so only while other statements wait for one. */
@@ -118,7 +131,7 @@ final class ExecutionControl {
 
     private boolean isExpectedToBeShort() {
         if (workHistory != null && workHistory.isWithinShortBudget()) {
-            return !isLongRunning;
+            return !isLongRunning && isWithinShortBudget();
         }
         return !hasExceededEventLoopBudget && (workHistory == null || !workHistory.predictsLongExecution());
     }
@@ -171,9 +184,25 @@ final class ExecutionControl {
             checkInterruption();
         }
         remainingWeight -= weight;
+        if (remainingWeight < reviewWeight) {
+            reviewBudget();
+        }
+    }
+
+    private void reviewBudget() {
+        if (workTimer != null) {
+            long excessWeight = workTimer.endInterval(intervalStartWeight - remainingWeight);
+            timedWeight += excessWeight;
+            remainingWeight -= excessWeight;
+        }
         if (remainingWeight < 0) {
             extendBudget();
         }
+        if (workTimer == null) {
+            workTimer = workers.startWorkTimer();
+        }
+        intervalStartWeight = remainingWeight;
+        reviewWeight = workTimer == null ? 0 : Math.max(0, remainingWeight - workTimer.getIntervalWeight() + 1);
     }
 
     private void extendBudget() {
@@ -183,7 +212,9 @@ final class ExecutionControl {
                 workHistory.recordLongExecution();
             }
         }
-        isLongRunning |= canBlock && !isWithinShortBudget();
+        isLongRunning |= canBlock
+                && grantedWeight - remainingWeight - timedWeight
+                        > (long) SHORT_STATEMENT_ROW_BUDGET * RowWork.KEYED.getWeight();
         takeSlot();
         checkInterruption();
         if (hasExceededEventLoopBudget) {
@@ -254,10 +285,12 @@ final class ExecutionControl {
         if (!slot.isDone()) {
             awaitUntilInterrupted(slot);
         }
-        WorkerPool.yieldCore();
+        PlatformThreads.yieldCore();
     }
 
     private void awaitUntilInterrupted(CompletableFuture<?> future) {
+        // The carrier runs other statements meanwhile.
+        workTimer = null;
         BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, getInterruption()));
     }
 

@@ -161,8 +161,9 @@ public final class SqlEngine implements AutoCloseable {
         sessions.register(session);
     }
 
-    /** Starts the periodic work that sends messages in real time. A simulation does not call it. */
+    /** Starts the periodic work that sends messages, and the budgets, that follow real time. A simulation does not call it. */
     public void startBackgroundTasks() {
+        workers.setCpuClock(PlatformThreads.CPU_CLOCK);
         viewLease.startRenewals();
         catalogService.startCredentialSealing();
     }

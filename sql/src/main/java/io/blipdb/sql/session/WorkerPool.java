@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
@@ -8,9 +7,6 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.storage.NativeFunction;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
@@ -23,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
@@ -34,7 +31,6 @@ final class WorkerPool implements AutoCloseable {
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(1);
     private static final int THREADS_PER_CORE = 4;
     private static final int MAX_IDLE_COUNT = 256;
-    private static final NativeFunction SCHED_YIELD = new NativeFunction("sched_yield", JAVA_INT);
 
     /** Reuses threads, because collators and readers of the store are thread-local and expensive to create. */
     private final ExecutorService executor = new ThreadPoolExecutor(
@@ -54,6 +50,7 @@ final class WorkerPool implements AutoCloseable {
 
     private final Set<Thread> eventLoopThreads = ConcurrentHashMap.newKeySet();
     private final LongTaskScheduler longTasks;
+    private volatile @Nullable Ticker cpuClock;
 
     WorkerPool(int parallelism) {
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
@@ -116,16 +113,15 @@ final class WorkerPool implements AutoCloseable {
                 () -> thread.getState() != Thread.State.RUNNABLE && !delegatingThreads.contains(thread));
     }
 
-    /**
-     * Lets the threads that wait for the caller's core run first. Unlike a low priority, this needs no privilege to undo, and
-     * never delays a thread that holds a monitor. {@link Thread#yield} would yield only to other virtual threads.
-     */
-    static void yieldCore() {
-        try {
-            var _ = SCHED_YIELD.call();
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+    /** From now on, the CPU time of a statement counts against its budget too. Without it, only the rows do. */
+    void setCpuClock(Ticker newCpuClock) {
+        cpuClock = newCpuClock;
+    }
+
+    @Nullable
+    WorkTimer startWorkTimer() {
+        Ticker clock = cpuClock;
+        return clock == null ? null : new WorkTimer(Ticker.systemTicker(), clock);
     }
 
     /** Returns whether a statement is waiting for a slot. */

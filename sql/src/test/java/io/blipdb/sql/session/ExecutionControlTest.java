@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
@@ -35,6 +36,43 @@ class ExecutionControlTest {
         }
 
         assertThat(countRowsOnEventLoop(LONG_ROW_COUNT)).isZero();
+    }
+
+    @Test
+    void fewExpensiveRowsLeaveTheEventLoop() {
+        workers.setCpuClock(PlatformThreads.CPU_CLOCK);
+        var control = new ExecutionControl(workers);
+        control.startPhase(false);
+
+        assertThatThrownBy(() -> executeExpensiveRows(control, 100)).isInstanceOf(WouldBlockException.class);
+    }
+
+    @Test
+    void cpuTimeMakesAPlanLongButDoesNotLimitItsRetries() {
+        workers.setCpuClock(PlatformThreads.CPU_CLOCK);
+        var control = new ExecutionControl(workers);
+        control.startPhase(true);
+        control.admitExecution(history, true);
+
+        executeExpensiveRows(control, 500);
+        control.recordCompletion();
+
+        assertThat(history.isWithinShortBudget()).isFalse();
+        assertThat(control.isLongRunning()).isFalse();
+    }
+
+    @Test
+    void waitingForACoreOrTheDiskDoesNotCount() {
+        workers.setCpuClock(new Ticker() {
+            @Override
+            public long read() {
+                return 0;
+            }
+        });
+        var control = new ExecutionControl(workers);
+        control.startPhase(false);
+
+        assertThatNoException().isThrownBy(() -> executeExpensiveRows(control, 100));
     }
 
     @Test
@@ -117,6 +155,17 @@ class ExecutionControlTest {
             control.recordCompletion();
         } finally {
             control.endPhase();
+        }
+    }
+
+    /** Each row takes half a millisecond of CPU time. */
+    private static void executeExpensiveRows(ExecutionControl control, int rowCount) {
+        for (int index = 0; index < rowCount; index++) {
+            long endNanos = PlatformThreads.CPU_CLOCK.read() + 500_000;
+            while (PlatformThreads.CPU_CLOCK.read() < endNanos) {
+                Thread.onSpinWait();
+            }
+            control.countWork(RowWork.SCANNED);
         }
     }
 
