@@ -40,9 +40,12 @@ final class WarmUpClient {
     void runStatements(BooleanSupplier acquireIteration) throws SQLException, IOException {
         createSchema();
         boolean isRunning = true;
-        // Reconnecting covers logins and both protocols.
+        // Reconnecting covers logins, both protocols and both transports.
         for (int connectionIndex = 0; isRunning; connectionIndex++) {
-            try (Connection connection = database.openConnection(connectionIndex % 3 == 1)) {
+            boolean preparesOnServer = connectionIndex % 3 == 1;
+            try (Connection connection = connectionIndex % 4 == 1
+                    ? database.openConnection(preparesOnServer)
+                    : database.openRoutedConnection(preparesOnServer)) {
                 connection.setCatalog(databaseName);
                 runRareStatements(connection);
                 isRunning = runIterations(prepareSteps(connection), acquireIteration);
