@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A group of one member without a log. It delivers each broadcast at once. */
 final class LoopbackGroup implements Group {
-    private static final Member MEMBER = new Member(0, StandaloneReplica.MEMBER_NAME, "localhost", 1, "", 1);
+    private static final Member MEMBER = new Member(0, "standalone", "localhost", 1, "", 1);
     private static final View VIEW = new View(1, List.of(MEMBER.id()));
 
     private volatile @Nullable GroupListener listener;

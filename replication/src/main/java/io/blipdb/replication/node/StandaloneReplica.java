@@ -13,8 +13,6 @@ import org.slf4j.LoggerFactory;
 
 /** A complete single-node replication layer without a log, for the warm-up and for tests of the layers above it. */
 public final class StandaloneReplica implements AutoCloseable {
-    public static final String MEMBER_NAME = "standalone";
-
     private static final Logger LOGGER = LoggerFactory.getLogger(StandaloneReplica.class);
 
     private final Replica replica;

@@ -14,16 +14,6 @@ import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
-import io.blipdb.mysql.RouterAccess;
-import io.blipdb.router.net.RouterOptions;
-import io.blipdb.router.net.RouterServer;
-import io.blipdb.router.protocol.NodeAddress;
-import io.blipdb.router.protocol.NodeDirectory;
-import io.blipdb.server.config.ScratchCredentials;
-import io.netty.handler.ssl.SslContext;
-import java.nio.file.Files;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,51 +28,32 @@ import java.util.Properties;
 
 /**
  * A disposable database that runs the node's code from the socket to the store, and shares no state with the node. It
- * listens on free loopback ports, and only this object knows its password.
+ * listens on a free loopback port, and only this object knows its password.
  */
 public final class ScratchDatabase implements Closeable {
     private static final String HOST = "127.0.0.1";
-    private static final InetSocketAddress FREE_ADDRESS = new InetSocketAddress(InetAddress.ofLiteral(HOST), 0);
     private static final long STORE_NATIVE_BYTES = 16 << 20;
     private static final long STORE_HEAP_BYTES = 16 << 20;
     private static final int WORKER_THREAD_COUNT = 2;
     private static final int MAX_CONNECTIONS = 64;
-    private static final long ROUTER_MEMORY_BYTES = 16 << 20;
 
     private final Closer closer = Closer.create();
     private final String password = SecretFiles.generateSecret();
     private int port;
-    private int routerPort;
 
-    /** Also starts a router. Creates {@code directory}. {@link #close} deletes it, also after a failure of this method. */
+    /** Creates {@code directory}. {@link #close} deletes it, also after a failure of this method. */
     void start(Path directory) throws IOException {
         closer.register(() -> Directories.deleteRecursively(directory));
-        var credentials =
-                ScratchCredentials.generate(Files.createDirectories(directory), StandaloneReplica.MEMBER_NAME, HOST);
-        startNode(
-                new BufferedStore(
-                        RocksStore.open(directory.resolve("store"), new RocksSettings(STORE_NATIVE_BYTES, 1)),
-                        STORE_HEAP_BYTES),
-                credentials.nodeTls().serverContext());
-        RouterServer router = RouterServer.start(new RouterOptions(
-                FREE_ADDRESS,
-                "",
-                List.of(new NodeAddress(StandaloneReplica.MEMBER_NAME, "", HOST, port)),
-                1,
-                MAX_CONNECTIONS,
-                ROUTER_MEMORY_BYTES,
-                credentials.routerTls().serverContext(),
-                credentials.routerTls().clientContext(),
-                NodeDirectory.DEFAULT_POOL));
-        closer.register(router::close);
-        routerPort = router.getPort();
+        start(new BufferedStore(
+                RocksStore.open(directory.resolve("store"), new RocksSettings(STORE_NATIVE_BYTES, 1)),
+                STORE_HEAP_BYTES));
     }
 
     public void startInMemory() throws IOException {
-        startNode(new MemoryStore(), null);
+        start(new MemoryStore());
     }
 
-    private void startNode(Store store, @Nullable SslContext routerTls) throws IOException {
+    private void start(Store store) throws IOException {
         StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         closer.register(replica::close);
         var options = new SqlEngineOptions(
@@ -96,27 +67,18 @@ public final class ScratchDatabase implements Closeable {
         MySqlServer server = MySqlServer.start(
                 engine,
                 new MySqlServerOptions(
-                        FREE_ADDRESS, 1, MAX_CONNECTIONS, null, false, routerTls == null ? null : new RouterAccess(routerTls, replica.getChannels())));
+                        new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 1, MAX_CONNECTIONS, null, false, null));
         closer.register(server::close);
         port = server.getPort();
-        replica.getChannels().setLocalAddress(HOST, port);
     }
 
     /** Without {@code preparesOnServer}, the driver sends prepared statements as text with literals. */
     public Connection openConnection(boolean preparesOnServer) throws SQLException {
-        return connectToPort(port, preparesOnServer);
-    }
-
-    Connection openRoutedConnection(boolean preparesOnServer) throws SQLException {
-        return connectToPort(routerPort, preparesOnServer);
-    }
-
-    private Connection connectToPort(int targetPort, boolean preparesOnServer) throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("user", "root");
         properties.setProperty("password", password);
         properties.setProperty("useServerPrepStmts", Boolean.toString(preparesOnServer));
-        return DriverManager.getConnection("jdbc:mariadb://" + HOST + ":" + targetPort, properties);
+        return DriverManager.getConnection("jdbc:mariadb://" + HOST + ":" + port, properties);
     }
 
     @Override

@@ -40,12 +40,9 @@ final class WarmUpClient {
     void runStatements(BooleanSupplier acquireIteration) throws SQLException, IOException {
         createSchema();
         boolean isRunning = true;
-        // Reconnecting covers logins, both protocols and both transports.
+        // Reconnecting covers logins and both protocols.
         for (int connectionIndex = 0; isRunning; connectionIndex++) {
-            boolean preparesOnServer = connectionIndex % 3 == 1;
-            try (Connection connection = connectionIndex % 4 == 1
-                    ? database.openConnection(preparesOnServer)
-                    : database.openRoutedConnection(preparesOnServer)) {
+            try (Connection connection = database.openConnection(connectionIndex % 3 == 1)) {
                 connection.setCatalog(databaseName);
                 runRareStatements(connection);
                 isRunning = runIterations(prepareSteps(connection), acquireIteration);
