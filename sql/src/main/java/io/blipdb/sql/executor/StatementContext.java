@@ -49,6 +49,11 @@ public interface StatementContext extends EvaluationContext {
     /** Throws {@link WouldBlockException} unless the current thread may block. */
     void requireWorkerThread();
 
+    /** Like {@link #requireWorkerThread}, and waits for admission. It precedes heavy work that counts no rows. */
+    default void admitHeavyWork() {
+        requireWorkerThread();
+    }
+
     /** Returns the account of the rows that this execution buffers. The session resets it after each execution. */
     MemoryAccount getMemoryAccount();
 

@@ -81,7 +81,7 @@ public final class SystemTables {
             @Override
             public List<@Nullable Object[]> getRows(StatementContext context) {
                 if (!isLocal()) {
-                    context.requireWorkerThread();
+                    context.admitHeavyWork();
                 }
                 RowList rows = new RowList();
                 producer.accept(new MetadataSource(catalog, manager, context, nameFilter), rows);

@@ -51,6 +51,7 @@ final class ExecutionControl {
     /** The part of the used weight that stands for CPU time. It affects scheduling, but no result. */
     private long timedWeight;
 
+    private long executionStartNanos;
     private @Nullable WorkTimer workTimer;
     private boolean isLongRunning;
     private boolean hasExceededEventLoopBudget;
@@ -80,9 +81,9 @@ final class ExecutionControl {
         workTimer = null;
     }
 
-    /** Takes a slot before a long text is planned. An event loop does so only while other statements wait for one. */
+    /** Takes a slot before planning on a worker. A long text leaves the event loop while other statements wait for one. */
     void admitPlanning(int textLength) {
-        if (textLength > MAX_SHORT_TEXT_LENGTH && (canBlock || workers.isSaturated())) {
+        if (canBlock || (textLength > MAX_SHORT_TEXT_LENGTH && workers.isSaturated())) {
             takeSlot();
         }
     }
@@ -93,6 +94,7 @@ final class ExecutionControl {
      */
     void admitExecution(WorkHistory history, boolean usesTransaction) {
         workHistory = history;
+        executionStartNanos = workers.readNanos();
         if (!usesTransaction || (history.predictsShortExecution() && !hasExceededEventLoopBudget)) {
             return;
         }
@@ -105,6 +107,9 @@ final class ExecutionControl {
     void recordCompletion() {
         if (workHistory != null) {
             workHistory.recordCompletion(hasExceededRowCount(EVENT_LOOP_ROW_BUDGET), isWithinShortBudget());
+            if (!canBlock) {
+                workHistory.recordEventLoopTime(workers.readNanos() - executionStartNanos);
+            }
         }
     }
 
@@ -226,7 +231,7 @@ final class ExecutionControl {
     }
 
     /** An interruption ends the wait, and is left to the caller. */
-    private void takeSlot() {
+    void takeSlot() {
         requireWorkerThread();
         if (longTask == null) {
             longTask = workers.createLongTask();
@@ -285,7 +290,7 @@ final class ExecutionControl {
         if (!slot.isDone()) {
             awaitUntilInterrupted(slot);
         }
-        PlatformThreads.yieldCore();
+        workers.yieldCoreIfDue();
     }
 
     private void awaitUntilInterrupted(CompletableFuture<?> future) {

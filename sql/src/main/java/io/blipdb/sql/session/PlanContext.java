@@ -88,6 +88,11 @@ abstract sealed class PlanContext implements StatementContext permits ExecutionC
     }
 
     @Override
+    public void admitHeavyWork() {
+        control.takeSlot();
+    }
+
+    @Override
     public boolean isWorkerThread() {
         return control.canBlock();
     }

@@ -26,7 +26,8 @@ final class PlatformThreads {
     };
 
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
-    private static final NativeFunction CLOCK_GETTIME = new NativeFunction("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
+    private static final NativeFunction CLOCK_GETTIME =
+            new NativeFunction("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
     private static final NativeFunction SCHED_YIELD = new NativeFunction("sched_yield", JAVA_INT);
 
     private PlatformThreads() {}

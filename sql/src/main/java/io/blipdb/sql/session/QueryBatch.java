@@ -122,6 +122,7 @@ public final class QueryBatch implements AutoCloseable {
                 && plan.hasResultSet()
                 && plan.ignoredHints().isEmpty()
                 && plan.workHistory().predictsShortExecution()
+                && !plan.workHistory().predictsSlowExecution()
                 && !plan.workHistory().usesSession();
     }
 

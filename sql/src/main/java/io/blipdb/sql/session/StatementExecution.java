@@ -81,11 +81,26 @@ final class StatementExecution {
                 startWorker();
                 return;
             }
+            if (step == StatementStep.EXECUTE && request.getPlan().workHistory().predictsSlowExecution()) {
+                deferExecution();
+                return;
+            }
             if (!tryFinishStep(runStep())) {
                 return;
             }
         }
         reply();
+    }
+
+    private void deferExecution() {
+        session.getEngine()
+                .getWorkers()
+                .deferSlowExecution(
+                        session.getClient().getEventLoop(), request.getPlan().workHistory(), () -> {
+                            if (tryFinishStep(runStep())) {
+                                runSteps();
+                            }
+                        });
     }
 
     /** Returns the failure of the current step, or null. An execution starts its validation on the same thread. */

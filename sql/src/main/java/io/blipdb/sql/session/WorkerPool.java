@@ -1,12 +1,12 @@
 package io.blipdb.sql.session;
 
-
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.sql.session.plan.WorkHistory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
@@ -15,12 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads for statements that may block. They are virtual, so one that waits for its client, a timer, a lock or a slot holds
@@ -31,6 +32,8 @@ final class WorkerPool implements AutoCloseable {
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(1);
     private static final int THREADS_PER_CORE = 4;
     private static final int MAX_IDLE_COUNT = 256;
+    private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+    private static final ThreadLocal<SlowExecutionQueue> SLOW_EXECUTIONS = new ThreadLocal<>();
 
     /** Reuses threads, because collators and readers of the store are thread-local and expensive to create. */
     private final ExecutorService executor = new ThreadPoolExecutor(
@@ -51,6 +54,7 @@ final class WorkerPool implements AutoCloseable {
     private final Set<Thread> eventLoopThreads = ConcurrentHashMap.newKeySet();
     private final LongTaskScheduler longTasks;
     private volatile @Nullable Ticker cpuClock;
+    private volatile long lastYieldNanos;
 
     WorkerPool(int parallelism) {
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
@@ -113,7 +117,7 @@ final class WorkerPool implements AutoCloseable {
                 () -> thread.getState() != Thread.State.RUNNABLE && !delegatingThreads.contains(thread));
     }
 
-    /** From now on, the CPU time of a statement counts against its budget too. Without it, only the rows do. */
+    /** From now on, the time that statements take affects their scheduling. Without it only their rows do, which is deterministic. */
     void setCpuClock(Ticker newCpuClock) {
         cpuClock = newCpuClock;
     }
@@ -122,6 +126,29 @@ final class WorkerPool implements AutoCloseable {
     WorkTimer startWorkTimer() {
         Ticker clock = cpuClock;
         return clock == null ? null : new WorkTimer(Ticker.systemTicker(), clock);
+    }
+
+    /** Stands still until {@link #setCpuClock}. */
+    long readNanos() {
+        return cpuClock == null ? 0 : System.nanoTime();
+    }
+
+    /** Runs {@code execution} of {@code plan} in a later turn of {@code eventLoop}, which is the calling thread. */
+    void deferSlowExecution(ScheduledExecutorService eventLoop, WorkHistory plan, Runnable execution) {
+        if (SLOW_EXECUTIONS.get() == null) {
+            SLOW_EXECUTIONS.set(new SlowExecutionQueue(Ticker.systemTicker(), task -> {
+                var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+            }));
+        }
+        SLOW_EXECUTIONS.get().addExecution(plan, execution);
+    }
+
+    /** A yield can cost a whole time slice of the kernel, so a series of tiny turns shares one. */
+    void yieldCoreIfDue() {
+        if (readNanos() - lastYieldNanos > YIELD_INTERVAL_NANOS) {
+            PlatformThreads.yieldCore();
+            lastYieldNanos = readNanos();
+        }
     }
 
     /** Returns whether a statement is waiting for a slot. */

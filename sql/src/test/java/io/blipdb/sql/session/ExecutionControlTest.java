@@ -100,6 +100,38 @@ class ExecutionControlTest {
     }
 
     @Test
+    void planIsSlowAfterThreeSlowExecutionsUntilAFastOne() {
+        workers.setCpuClock(PlatformThreads.CPU_CLOCK);
+        for (int index = 0; index < 3; index++) {
+            assertThat(history.predictsSlowExecution()).isFalse();
+            var control = new ExecutionControl(workers);
+            control.startPhase(false);
+            control.admitExecution(history, true);
+            executeExpensiveRows(control, 1);
+            control.recordCompletion();
+        }
+        assertThat(history.predictsSlowExecution()).isTrue();
+
+        history.recordEventLoopTime(20_000);
+
+        assertThat(history.predictsSlowExecution()).isFalse();
+    }
+
+    @Test
+    void workerWaitsForASlotBeforePlanningAShortText() {
+        var control = new ExecutionControl(workers);
+        control.startPhase(true);
+        assertThat(slotHolder.acquireSlot(false)).isDone();
+
+        CompletableFuture<?> admission = CompletableFuture.runAsync(() -> control.admitPlanning(100), workers::execute);
+        waitUntilQueuedOrDone(admission);
+        assertThat(admission).isNotDone();
+
+        releaseSlots();
+        assertThat(admission).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
     void workerWaitsForASlotBeforeItsFirstRow() {
         var rowCount = new AtomicInteger();
         CompletableFuture<?> execution = startQueuedExecution(new ExecutionControl(workers), rowCount);
@@ -128,10 +160,14 @@ class ExecutionControlTest {
         assertThat(slotHolder.acquireSlot(false)).isDone();
         CompletableFuture<?> execution = CompletableFuture.runAsync(
                 () -> executeRows(control, true, LONG_ROW_COUNT, rowCount), workers::execute);
-        while (!workers.isSaturated() && !execution.isDone()) {
+        waitUntilQueuedOrDone(execution);
+        return execution;
+    }
+
+    private void waitUntilQueuedOrDone(CompletableFuture<?> task) {
+        while (!workers.isSaturated() && !task.isDone()) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
-        return execution;
     }
 
     /** Returns how many rows an execution processes before it ends or leaves the event loop. */
