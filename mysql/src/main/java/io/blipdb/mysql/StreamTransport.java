@@ -75,6 +75,9 @@ final class StreamTransport implements Transport {
     /** Whether the session awaits a request, which would be a transaction of its own. */
     private boolean expectsAutocommit;
 
+    /** Whether the next request to finish is a BEGIN that the router has answered. */
+    private boolean isBeginAnswered;
+
     /** Whether {@link QueryBatches} holds the session's request. */
     private boolean hasBatchedQuery;
 
@@ -144,6 +147,11 @@ final class StreamTransport implements Transport {
         }
         switch (type) {
             case INPUT -> receiveInput(body);
+            case ANSWERED_BEGIN -> {
+                isBeginAnswered = true;
+                expectsAutocommit = false;
+                receiveInput(body);
+            }
             case PREVIEW -> {
                 checkArgument(body.readableBytes() <= FrameSink.MAX_CHUNK_BYTES, "a router sent too long a preview");
                 connection.setPreview(ByteBufUtil.getBytes(body));
@@ -308,14 +316,21 @@ final class StreamTransport implements Transport {
             });
             return;
         }
+        if (isBeginAnswered) {
+            isBeginAnswered = false;
+            packets.truncate(0);
+            session.getMigration().finishAnsweredBegin();
+            return;
+        }
         wasMovable = exporter.isMovable();
         Progress progress = exporter.finishRequest(isRefused);
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.listFrequentObjects();
         expectsAutocommit = session.getState().getTransaction().isAutocommitted();
-        sendResponse(progress, packets);
-        if (expectsAutocommit && exporter.isMovable() && departureChecks.isEmpty() && output.isEmpty()) {
-            idleConnection = connection.findIdleConnection();
+        IdleConnection idle = expectsAutocommit && exporter.isMovable() ? connection.findIdleConnection() : null;
+        sendResponse(idle == null ? progress : progress.withFlag(idle.getEarlyBeginFlag()), packets);
+        if (departureChecks.isEmpty() && output.isEmpty()) {
+            idleConnection = idle;
         }
         if (!departureChecks.isEmpty()) {
             requestAcknowledgement(responseCount);
@@ -391,7 +406,9 @@ final class StreamTransport implements Transport {
             return CompletableFuture.completedFuture(isMoving);
         }
         idleConnection = null;
-        boolean isIdle = connection.isIdle() && !hasBatchedQuery;
+        boolean isIdle = isBeginAnswered
+                ? resumer == null && connection.getBufferedBytes() == 0
+                : connection.isIdle() && !hasBatchedQuery;
         int responseNumber = isIdle ? responseCount : responseCount + 1;
         CompletableFuture<Boolean> check = departureChecks.addCheck(responseNumber);
         if (isIdle || pin != null || hasSentOutput || !exporter.isResumable()) {

@@ -54,6 +54,10 @@ public final class RoutedSession {
 
     private @Nullable Stream stream;
     private byte @Nullable [] request;
+
+    /** A BEGIN that the client has had its answer to, and that the image lacks until the next response. */
+    private byte @Nullable [] answeredBegin;
+
     private int responseCount;
     private int uncreditedBytes;
     private long chargedBytes;
@@ -317,6 +321,7 @@ public final class RoutedSession {
             sendRequest(opened);
         } else {
             opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
+            sendAnsweredBegin(opened);
             sendRequest(opened);
         }
     }
@@ -367,6 +372,11 @@ public final class RoutedSession {
         if (request == null) {
             return;
         }
+        // A client that pipelines does not wait for the response.
+        if (answeredBegin == null && input.isEmpty() && image.allowsEarlyBegin() && EarlyBegin.isPlainBegin(request)) {
+            answerBegin(current);
+            return;
+        }
         phase = Phase.REPEATABLE;
         lagToleranceNanos = 0;
         hasProbed = false;
@@ -381,6 +391,22 @@ public final class RoutedSession {
                 current.sendFrame(FrameType.PREVIEW, body -> body.writeBytes(preview));
             }
             sendRequest(current);
+        }
+    }
+
+    private void answerBegin(Stream current) {
+        answeredBegin = request;
+        request = null;
+        var _ = input.takePreview();
+        router.countEvent(RouterCounter.REQUESTS);
+        sendAnsweredBegin(current);
+        client.writeOutput(EarlyBegin.createResponse());
+    }
+
+    private void sendAnsweredBegin(Stream target) {
+        byte[] packet = answeredBegin;
+        if (packet != null) {
+            target.sendFrame(FrameType.ANSWERED_BEGIN, body -> body.writeBytes(packet));
         }
     }
 
@@ -431,6 +457,7 @@ public final class RoutedSession {
 
     private void applyProgress(Progress progress, ByteBuf output) {
         image.applyProgress(progress, request);
+        answeredBegin = null;
         lagToleranceNanos = 0;
         hasProbed = false;
         if (!tryWriteOutput(output)) {

@@ -83,6 +83,10 @@ final class SessionImage {
         return hasOnlyRead() || (hasRecord() && (flags & Progress.CAN_PROBE_WRITES) != 0);
     }
 
+    boolean allowsEarlyBegin() {
+        return isMovable() && flags == (Progress.MOVABLE | Progress.CLEARS_RECORD | Progress.ALLOWS_EARLY_BEGIN);
+    }
+
     long getSizeBytes() {
         return stateBytes + recordBytes + status.length;
     }

@@ -71,5 +71,10 @@ public enum FrameType {
      * To the node, if its {@link #READY} accepts that: precedes an {@link #INPUT} with the packets that the client has
      * pipelined behind it. They are only a hint, and each follows as a request of its own.
      */
-    PREVIEW
+    PREVIEW,
+    /**
+     * To the node, after {@link Progress#ALLOWS_EARLY_BEGIN}: the packet of a BEGIN that the router has answered. It gets no
+     * response, and counts as a part of the next request, which may follow at once.
+     */
+    ANSWERED_BEGIN
 }

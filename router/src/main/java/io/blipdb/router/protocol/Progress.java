@@ -41,6 +41,13 @@ public record Progress(int flags, List<StateEntry> changes, byte[] status, byte[
     /** The meaning of that bit beside {@link #HAS_ONLY_READ}, which permits a probe anyway. */
     public static final int HOLDS_NAMED_LOCKS = CAN_PROBE_WRITES;
 
+    /** The meaning of that bit without a record: a plain BEGIN would succeed, with the usual response. */
+    public static final int ALLOWS_EARLY_BEGIN = CAN_PROBE_WRITES;
+
+    public Progress withFlag(int flag) {
+        return new Progress(flags | flag, changes, status, additions);
+    }
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }

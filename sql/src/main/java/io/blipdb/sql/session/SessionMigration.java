@@ -287,6 +287,17 @@ public final class SessionMigration {
         return outcome;
     }
 
+    /**
+     * Follows a BEGIN whose success the router has already reported. If it has failed, for example by KILL QUERY, the next
+     * statement must still not commit by itself.
+     */
+    public void finishAnsweredBegin() {
+        SessionTransaction transaction = session.getState().getTransaction();
+        if (!transaction.isOpen() && !session.isClosed()) {
+            transaction.begin(transaction.getCharacteristics());
+        }
+    }
+
     /** Rolls back, and makes the next statement that uses a table or commits fail with error 1213. */
     public void abortTransaction() {
         session.getState().getTransaction().abort();
