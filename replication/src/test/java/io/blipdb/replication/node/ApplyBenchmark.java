@@ -160,14 +160,17 @@ final class ApplyBenchmark {
 
     private void loadRows(String name, long rowCount, Supplier<List<Delivery>> source) {
         var meter = new ResourceMeter();
+        long maxBatchNanos = 0;
         CompletableFuture<DeliveryBatch> next = generateBatch(source);
         for (long index = 1; index < rowCount / OnSaleModel.ROWS_PER_LOAD; index++) {
             DeliveryBatch batch = next.join();
             next = generateBatch(source);
+            long startNanos = System.nanoTime();
             applyBatch(batch);
+            maxBatchNanos = Math.max(maxBatchNanos, System.nanoTime() - startNanos);
         }
         applyBatch(next.join());
-        System.out.println(name + ": " + meter.formatCosts(rowCount));
+        System.out.printf("%s: max %.1f ms, %s%n", name, maxBatchNanos / 1e6, meter.formatCosts(rowCount));
     }
 
     /** Latency counts from each batch's scheduled arrival, so that a stall also delays the batches behind it. */
