@@ -76,6 +76,7 @@ public final class BufferedStore implements Store {
     private DrainPacer latestPacer = new DrainPacer(0);
     private SnapshotRegistry registry;
     private volatile long drainedSeqno;
+    private volatile long drainBytesPerSecond = Long.MAX_VALUE;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
     private volatile CompletableFuture<?> latestDrain = previousDrain;
 
@@ -135,7 +136,9 @@ public final class BufferedStore implements Store {
         registry.publishWrite(buffer, mutations);
         activeBytes.addAndGet(buffer.getSizeBytes() - initialBytes);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
-        throttleWrite(buffer.getSizeBytes() - initialBytes);
+        // Behind two sealed buffers, a faster writer would gain nothing, and stop for seconds at its next flush.
+        throttleWrite(
+                buffer.getSizeBytes() - initialBytes, previousDrain.isDone() ? Long.MAX_VALUE : drainBytesPerSecond);
     }
 
     /** Without a full or sealed buffer now, the flush that precedes the write will not wait even if another comes first. */
@@ -207,8 +210,10 @@ public final class BufferedStore implements Store {
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
         latestDrain = previousDrain.thenRunAsync(
                 () -> {
+                    long startNanos = System.nanoTime();
                     pacer.inheritCost(previousPacer);
                     drainBuffer(sealed, recoveryPoint.get(), pacer);
+                    drainBytesPerSecond = pacer.computeBytesPerSecond(startNanos, drainBytesPerSecond);
                     drainingBytes.addAndGet(-flushBytes);
                 },
                 drainExecutor);
@@ -299,8 +304,8 @@ public final class BufferedStore implements Store {
         return !(isOversized(buffer) ? latestDrain : previousDrain).isDone();
     }
 
-    private void throttleWrite(long sizeBytes) {
-        long bytesPerSecond = backingStore.getMaxWriteBytesPerSecond();
+    private void throttleWrite(long sizeBytes, long maxBytesPerSecond) {
+        long bytesPerSecond = Math.min(maxBytesPerSecond, backingStore.getMaxWriteBytesPerSecond());
         if (bytesPerSecond != Long.MAX_VALUE) {
             LockSupport.parkNanos(throttle.computeDelayNanos(sizeBytes, bytesPerSecond));
         }
@@ -352,7 +357,7 @@ public final class BufferedStore implements Store {
         public void addMutations(List<Mutation> mutations) {
             long initialBytes = prepared.getSizeBytes();
             putSurplus.addAndGet(prepared.applyMutations(mutations));
-            throttleWrite(prepared.getSizeBytes() - initialBytes);
+            throttleWrite(prepared.getSizeBytes() - initialBytes, Long.MAX_VALUE);
         }
 
         @Override

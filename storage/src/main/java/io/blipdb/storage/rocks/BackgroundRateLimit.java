@@ -15,6 +15,7 @@ import org.rocksdb.RocksDBException;
  * of a byte of wide rows, so the limit is adjusted to the measured CPU time. See {@code journal/store-compaction.md}.
  */
 final class BackgroundRateLimit implements AutoCloseable {
+    private static final long MAX_COUNTED_FILE_BYTES = 128 << 20;
     private static final long REFILL_PERIOD_MICROS = 5_000;
     private static final long ADJUSTMENT_INTERVAL_MILLIS = 100;
 
@@ -67,8 +68,10 @@ final class BackgroundRateLimit implements AutoCloseable {
         limiter.close();
     }
 
+    /** The large files of a bulk load count as several, because the backlog's space and time follow its bytes. */
     private static int readLevel0FileCount(RocksDB rocks) throws RocksDBException {
-        return Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
+        return Math.max(Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0")), (int)
+                (LevelSizes.measureLevel0Bytes(rocks) / MAX_COUNTED_FILE_BYTES));
     }
 
     private synchronized void setBudget(BackgroundBudget nextBudget) {

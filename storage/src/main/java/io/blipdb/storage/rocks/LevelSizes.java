@@ -19,12 +19,7 @@ record LevelSizes(long liveBytes, long level0Bytes, long baseLevelBytes, long ou
     private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
     static LevelSizes measure(RocksDB rocks) throws RocksDBException {
-        // Each line has a level, its file count and its size in MiB.
-        List<List<String>> levels = rocks.getProperty("rocksdb.levelstats")
-                .lines()
-                .skip(HEADER_LINE_COUNT)
-                .map(FIELDS::splitToList)
-                .toList();
+        List<List<String>> levels = readLevels(rocks);
         long directoryBytes = Directories.listEntries(Path.of(rocks.getName())).stream()
                 .filter(RocksCheckpointFormat::isTableFile)
                 .mapToLong(file -> file.toFile().length())
@@ -35,6 +30,19 @@ record LevelSizes(long liveBytes, long level0Bytes, long baseLevelBytes, long ou
                 parseSizeBytes(levels.getFirst()),
                 baseLevel > 0 ? parseSizeBytes(levels.get(baseLevel)) : 0,
                 Math.max(0, directoryBytes - rocks.getLongProperty("rocksdb.total-sst-files-size")));
+    }
+
+    static long measureLevel0Bytes(RocksDB rocks) throws RocksDBException {
+        return parseSizeBytes(readLevels(rocks).getFirst());
+    }
+
+    /** Each line has a level, its file count and its size in MiB. */
+    private static List<List<String>> readLevels(RocksDB rocks) throws RocksDBException {
+        return rocks.getProperty("rocksdb.levelstats")
+                .lines()
+                .skip(HEADER_LINE_COUNT)
+                .map(FIELDS::splitToList)
+                .toList();
     }
 
     private static long parseSizeBytes(List<String> level) {
