@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
@@ -21,9 +22,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -76,7 +80,6 @@ public final class BufferedStore implements Store {
     private DrainPacer latestPacer = new DrainPacer(0);
     private SnapshotRegistry registry;
     private volatile long drainedSeqno;
-    private volatile long drainBytesPerSecond = Long.MAX_VALUE;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
     private volatile CompletableFuture<?> latestDrain = previousDrain;
 
@@ -136,9 +139,10 @@ public final class BufferedStore implements Store {
         registry.publishWrite(buffer, mutations);
         activeBytes.addAndGet(buffer.getSizeBytes() - initialBytes);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
-        // Behind two sealed buffers, a faster writer would gain nothing, and stop for seconds at its next flush.
-        throttleWrite(
-                buffer.getSizeBytes() - initialBytes, previousDrain.isDone() ? Long.MAX_VALUE : drainBytesPerSecond);
+        throttleWrite(buffer.getSizeBytes() - initialBytes);
+        if (!previousDrain.isDone()) {
+            applyBackpressure(buffer.getSizeBytes() - initialBytes);
+        }
     }
 
     /** Without a full or sealed buffer now, the flush that precedes the write will not wait even if another comes first. */
@@ -210,10 +214,8 @@ public final class BufferedStore implements Store {
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
         latestDrain = previousDrain.thenRunAsync(
                 () -> {
-                    long startNanos = System.nanoTime();
                     pacer.inheritCost(previousPacer);
                     drainBuffer(sealed, recoveryPoint.get(), pacer);
-                    drainBytesPerSecond = pacer.computeBytesPerSecond(startNanos, drainBytesPerSecond);
                     drainingBytes.addAndGet(-flushBytes);
                 },
                 drainExecutor);
@@ -304,10 +306,21 @@ public final class BufferedStore implements Store {
         return !(isOversized(buffer) ? latestDrain : previousDrain).isDone();
     }
 
-    private void throttleWrite(long sizeBytes, long maxBytesPerSecond) {
-        long bytesPerSecond = Math.min(maxBytesPerSecond, backingStore.getMaxWriteBytesPerSecond());
+    private void throttleWrite(long sizeBytes) {
+        long bytesPerSecond = backingStore.getMaxWriteBytesPerSecond();
         if (bytesPerSecond != Long.MAX_VALUE) {
             LockSupport.parkNanos(throttle.computeDelayNanos(sizeBytes, bytesPerSecond));
+        }
+    }
+
+    /** It costs no throughput, because it ends with the older drain, and the drain's thread then has another buffer. */
+    private void applyBackpressure(long sizeBytes) {
+        long freeBytes = flushThresholdBytes + preparedBytes - buffer.getSizeBytes();
+        long delayNanos = WriteThrottle.computeBackpressureNanos(sizeBytes, freeBytes, bufferCapacityBytes);
+        try {
+            Uninterruptibles.getUninterruptibly(previousDrain, delayNanos, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException | ExecutionException _) {
+            // A failure is reported by getDurableSeqno.
         }
     }
 
@@ -357,7 +370,7 @@ public final class BufferedStore implements Store {
         public void addMutations(List<Mutation> mutations) {
             long initialBytes = prepared.getSizeBytes();
             putSurplus.addAndGet(prepared.applyMutations(mutations));
-            throttleWrite(prepared.getSizeBytes() - initialBytes, Long.MAX_VALUE);
+            throttleWrite(prepared.getSizeBytes() - initialBytes);
         }
 
         @Override

@@ -45,7 +45,6 @@ final class DrainPacer {
     private long creditedBytes;
     private long lastUpdateNanos;
     private long workNanos;
-    private long pausedNanos;
 
     DrainPacer(long bufferBytes) {
         this(bufferBytes, Ticker.systemTicker(), () -> LockSupport.parkNanos(PAUSE_NANOS));
@@ -76,13 +75,6 @@ final class DrainPacer {
                 : (double) previous.workNanos / previous.bufferBytes;
     }
 
-    /** Returns the speed without pauses of the drain, which has just ended, or {@code defaultValue} if it was too small. */
-    long computeBytesPerSecond(long drainStartNanos, long defaultValue) {
-        return bufferBytes < MIN_MEASURED_BYTES
-                ? defaultValue
-                : (long) (1e9 * bufferBytes / Math.max(1, ticker.read() - drainStartNanos - pausedNanos));
-    }
-
     /**
      * Charges the time since the last step, and pauses the drain's thread while it has no credit. Returns whether the
      * drain is still paced.
@@ -94,7 +86,7 @@ final class DrainPacer {
         creditNanos -= stepNanos;
         addCredit();
         while (!disabled && creditNanos < 0) {
-            pauseDrain();
+            pause.run();
             addCredit();
         }
         return !disabled;
@@ -103,15 +95,9 @@ final class DrainPacer {
     /** Pauses until {@code condition} holds, but only at the start of the drain and only while it is paced. */
     void delayStartUntil(BooleanSupplier condition) {
         while (!disabled && ticker.read() - startNanos < getStartTimeoutNanos() && !condition.getAsBoolean()) {
-            pauseDrain();
+            pause.run();
         }
         addCredit();
-    }
-
-    private void pauseDrain() {
-        long pauseStartNanos = ticker.read();
-        pause.run();
-        pausedNanos += ticker.read() - pauseStartNanos;
     }
 
     private long getStartTimeoutNanos() {

@@ -10,6 +10,12 @@ final class WriteThrottle {
 
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** About the duration of a drain. */
+    private static final long BACKPRESSURE_FILL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_BACKPRESSURE_FACTOR = 32;
+    private static final long MAX_BACKPRESSURE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Ticker ticker;
 
     /** The time at which the writes so far would have ended at their limits. */
@@ -18,6 +24,15 @@ final class WriteThrottle {
     WriteThrottle(Ticker ticker) {
         this.ticker = ticker;
         this.scheduledNanos = ticker.read();
+    }
+
+    /**
+     * Returns the delay of a write of {@code sizeBytes} while a flush would have to wait for a drain. The buffer, which
+     * has {@code freeBytes} of {@code capacityBytes} left, then fills ever more slowly, so the writer seldom has to stop.
+     */
+    static long computeBackpressureNanos(long sizeBytes, long freeBytes, long capacityBytes) {
+        double share = (double) sizeBytes / Math.max(freeBytes, capacityBytes / MAX_BACKPRESSURE_FACTOR);
+        return Math.min((long) (share * BACKPRESSURE_FILL_NANOS), MAX_BACKPRESSURE_NANOS);
     }
 
     /** Charges a write of {@code sizeBytes}, and returns how long the writer must wait. */

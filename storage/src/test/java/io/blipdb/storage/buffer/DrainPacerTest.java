@@ -35,13 +35,6 @@ class DrainPacerTest {
     }
 
     @Test
-    void speedOfADrainOmitsItsPauses() {
-        assertThat(runSteps(500)).isGreaterThan(5000);
-
-        assertThat(pacer.computeBytesPerSecond(0, 0)).isEqualTo(2 * BUFFER_BYTES);
-    }
-
-    @Test
     void earlierWritesAllowNoBurst() {
         nextBufferBytes = BUFFER_BYTES;
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WriteThrottleTest {
@@ -16,6 +18,20 @@ class WriteThrottleTest {
             return nowNanos;
         }
     });
+
+    @Test
+    void backpressureSpreadsABufferOverSeveralDrainsWithoutALongDelay() {
+        long capacityBytes = 256 << 20;
+        long writeBytes = 64 << 10;
+        LongSummaryStatistics delayNanos = LongStream.range(0, capacityBytes / writeBytes)
+                .map(index -> WriteThrottle.computeBackpressureNanos(
+                        writeBytes, capacityBytes - index * writeBytes, capacityBytes))
+                .summaryStatistics();
+
+        assertThat(delayNanos.getSum()).isBetween(4_000_000_000L, 5_000_000_000L);
+        assertThat(delayNanos.getMin()).isLessThan(300_000);
+        assertThat(delayNanos.getMax()).isLessThan(10_000_000);
+    }
 
     @Test
     void writerBelowTheLimitIsNotDelayed() {
