@@ -313,7 +313,7 @@ public final class BufferedStore implements Store {
         }
     }
 
-    /** It costs no throughput, because it ends with the older drain, and the drain's thread then has another buffer. */
+    /** It costs little throughput, because it ends with the older drain, and the drain's thread then has another buffer. */
     private void applyBackpressure(long sizeBytes) {
         long freeBytes = flushThresholdBytes + preparedBytes - buffer.getSizeBytes();
         long delayNanos = WriteThrottle.computeBackpressureNanos(sizeBytes, freeBytes, bufferCapacityBytes);
