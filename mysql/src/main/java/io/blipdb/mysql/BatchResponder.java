@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.Capabilities;
@@ -17,10 +19,12 @@ final class BatchResponder implements RowOutput, AutoCloseable {
     private static final int FIRST_SEQUENCE_ID = 1;
 
     private final QueryBatch batch;
+private final RequestMeter meter;
+private final List<BatchedQuery> answeredQueries = new ArrayList<>();
     private final PacketWriter packets = new PacketWriter();
     private @Nullable ResponseWriter responses;
 
-    BatchResponder(QueryBatch batch) {
+    BatchResponder(QueryBatch batch, RequestMeter meter) { this.meter = meter;
         this.batch = batch;
     }
 
@@ -34,7 +38,8 @@ final class BatchResponder implements RowOutput, AutoCloseable {
             return null;
         }
         getResponses().writeEndOfResult(false);
-        return packets;
+        answeredQueries.add(query);
+return packets;
     }
 
     @Override
@@ -60,6 +65,8 @@ final class BatchResponder implements RowOutput, AutoCloseable {
     @Override
     public void close() {
         batch.close();
+long endNanos = System.nanoTime();
+for (BatchedQuery query : answeredQueries) { meter.recordRequest(query.getArrivalNanos(), endNanos); }
         packets.truncate(0);
         packets.releaseBuffer();
     }

@@ -92,7 +92,7 @@ final class ChannelEndpoint implements FrameListener {
         this.loop = loop;
         this.channels = channels;
         barrierProbe = new BarrierProbe(channels, eventLoop);
-        queryBatches = new QueryBatches(loop.getResources().engine(), channels, eventLoop, loop.getRequestQueue());
+        queryBatches = new QueryBatches(loop, channels, eventLoop);
         // With a fixed delay, the time for which this process is paused does not count as the router's silence.
         ticks = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         loop.getChannels().add(this);

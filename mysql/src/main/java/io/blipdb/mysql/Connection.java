@@ -405,7 +405,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     private void endMeasurement() {
         if (arrivalNanos != NO_REQUEST) {
-            loop.getRequestMeter().recordRequest(arrivalNanos);
+            loop.getRequestMeter().recordRequest(arrivalNanos, System.nanoTime());
             arrivalNanos = NO_REQUEST;
         }
     }

@@ -41,13 +41,13 @@ final class QueryBatches {
     private final ChannelService channels;
     private final Executor eventLoop;
     private final RequestQueue requestQueue;
+private final RequestMeter requestMeter;
     private final Deque<Batch> batches = new ArrayDeque<>();
 
-    QueryBatches(SqlEngine engine, ChannelService channels, Executor eventLoop, RequestQueue requestQueue) {
-        this.engine = engine;
+    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) { engine = loop.getResources().engine(); requestMeter = loop.getRequestMeter();
         this.channels = channels;
         this.eventLoop = eventLoop;
-        this.requestQueue = requestQueue;
+        requestQueue = loop.getRequestQueue();
     }
 
     /** Returns false unless earlier statements suggest that {@code packet} is a plain query. */
@@ -101,7 +101,7 @@ final class QueryBatches {
     private void startSlice(List<Query> slice, CompletableFuture<@Nullable Void> barrier) {
         Query[] queries = slice.toArray(new Query[0]);
         prefetchQueries(queries);
-        try (var responder = new BatchResponder(new QueryBatch(engine, eventLoop, barrier))) {
+        try (var responder = new BatchResponder(new QueryBatch(engine, eventLoop, barrier), requestMeter)) {
             for (Query query : queries) {
                 query.stream().startQuery(query, responder);
             }

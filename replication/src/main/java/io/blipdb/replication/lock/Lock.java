@@ -24,14 +24,16 @@ public final class Lock {
         GLOBAL
     }
 
-    /** By their first keys. A lock precedes those with the same first key that it covers. */
-    public static final Comparator<Lock> KEY_ORDER = Comparator.comparing(Lock::key, Arrays::compareUnsigned)
-            .thenComparing(
-                    Lock::end,
-                    Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
+    private static final Comparator<Lock> ORDER_OF_EQUAL_KEYS = Comparator.comparing(Lock::end, Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
             .thenComparing(Lock::mode, Comparator.reverseOrder())
             .thenComparing(Lock::resource, Comparator.reverseOrder())
             .thenComparing(Lock::flag);
+
+    /** By their first keys. A lock precedes those with the same first key that it covers. */
+    public static final Comparator<Lock> KEY_ORDER = (first, second) -> {
+        int order = Arrays.compareUnsigned(first.key(), second.key());
+        return order != 0 ? order : ORDER_OF_EQUAL_KEYS.compare(first, second);
+    };
 
     /** Spreads a CRC, which is linear, over the high bits. */
     private static final int HASH_MULTIPLIER = 0x9E3779B9;

@@ -87,10 +87,10 @@ public final class IdleSession implements SessionSummary {
         return foundRowCount;
     }
 
-    void recordQuery(long newFoundRowCount, long endNanos) {
+    void recordQuery(long newFoundRowCount) {
         foundRowCount = newFoundRowCount;
         state.setFoundRowCount(newFoundRowCount);
         state.setRowCount(-1);
-        session.setIdleSinceNanos(endNanos);
+        
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -27,14 +29,16 @@ import org.jspecify.annotations.Nullable;
  * an effect. Only one event loop uses it. See {@code journal/query-batches.md}.
  */
 public final class QueryBatch implements AutoCloseable {
-    private final SqlEngine engine;
+    private record Execution(BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {}
+
+private final SqlEngine engine;
     private final Transaction transaction;
 
     /** Null if the batch can execute no query. */
     private final @Nullable Catalog catalog;
 
     private final AuditedUsers auditedUsers;
-    private int executionCount;
+    private final List<Execution> executions = new ArrayList<>();
 
     /** {@code barrier} has completed, or the batch executes no query. */
     public QueryBatch(SqlEngine engine, Executor eventLoop, CompletableFuture<@Nullable Void> barrier) {
@@ -65,11 +69,14 @@ public final class QueryBatch implements AutoCloseable {
                 && tryExecuteQuery(query, session, account, catalog, output);
     }
 
+    /** It records all statistics, because each atomic instruction and clock reading waits for the CPU's pending cache misses. */
     @Override
-    public void close() {
-        transaction.close();
-        engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executionCount);
-    }
+    public void close() { transaction.close();
+ if (executions.isEmpty()) { return; }
+ engine.getCounter(StatusCounter.STATEMENTS).add(executions.size());
+ engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executions.size());
+ long endNanos = System.nanoTime();
+ for (Execution execution : executions) { recordStatistics(execution, endNanos); } }
 
     private boolean isSnapshotCatalog(Catalog candidate) {
         try {
@@ -113,7 +120,8 @@ public final class QueryBatch implements AutoCloseable {
             return false;
         }
         control.recordCompletion();
-        recordExecution(query, session, plan, digest, context);
+        session.recordQuery(context.getFoundRowCount());
+executions.add(new Execution(query, session, plan, digest, context));
         return true;
     }
 
@@ -126,17 +134,13 @@ public final class QueryBatch implements AutoCloseable {
                 && !plan.workHistory().usesSession();
     }
 
-    private void recordExecution(
-            BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {
-        long endNanos = System.nanoTime();
-        long elapsedNanos = endNanos - query.getArrivalNanos();
-        executionCount++;
-        engine.getCounter(StatusCounter.STATEMENTS).increment();
-        digest.recordExecution(query.getArrivalNanos(), endNanos);
-        digest.recordResult(0, context.getSentRowCount(), context.getExaminedRowCount(), 0);
-        if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) {
-            SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, plan, elapsedNanos);
-        }
-        session.recordQuery(context.getFoundRowCount(), endNanos);
-    }
+private static void recordStatistics(Execution execution, long endNanos) {
+ BatchedQuery query = execution.query();
+ IdleSession session = execution.session();
+ long elapsedNanos = endNanos - query.getArrivalNanos();
+ execution.digest().recordExecution(query.getArrivalNanos(), endNanos);
+ execution.digest().recordResult(0, execution.context().getSentRowCount(), execution.context().getExaminedRowCount(), 0);
+ session.getSession().setIdleSinceNanos(endNanos);
+ if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) { SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, execution.plan(), elapsedNanos); }
+}
 }
