@@ -41,10 +41,12 @@ final class QueryBatches {
     private final ChannelService channels;
     private final Executor eventLoop;
     private final RequestQueue requestQueue;
-private final RequestMeter requestMeter;
+    private final RequestMeter requestMeter;
     private final Deque<Batch> batches = new ArrayDeque<>();
 
-    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) { engine = loop.getResources().engine(); requestMeter = loop.getRequestMeter();
+    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) {
+        engine = loop.getResources().engine();
+        requestMeter = loop.getRequestMeter();
         this.channels = channels;
         this.eventLoop = eventLoop;
         requestQueue = loop.getRequestQueue();
@@ -101,7 +103,15 @@ private final RequestMeter requestMeter;
     private void startSlice(List<Query> slice, CompletableFuture<@Nullable Void> barrier) {
         Query[] queries = slice.toArray(new Query[0]);
         prefetchQueries(queries);
-        try (var responder = new BatchResponder(new QueryBatch(engine, eventLoop, barrier), requestMeter)) {
+        var batch = new QueryBatch(engine, eventLoop, barrier);
+        try (var responder = new BatchResponder(batch, requestMeter)) {
+            for (Query query : queries) {
+                IdleConnection idle = query.stream().findIdleConnection();
+                if (idle != null) {
+                    batch.prepareQuery(query.statement(), idle.session());
+                }
+            }
+            batch.prefetchRows();
             for (Query query : queries) {
                 query.stream().startQuery(query, responder);
             }
