@@ -41,12 +41,10 @@ final class QueryBatches {
     private final ChannelService channels;
     private final Executor eventLoop;
     private final RequestQueue requestQueue;
-    private final RequestMeter requestMeter;
+private final RequestMeter requestMeter;
     private final Deque<Batch> batches = new ArrayDeque<>();
 
-    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) {
-        engine = loop.getResources().engine();
-        requestMeter = loop.getRequestMeter();
+    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) { engine = loop.getResources().engine(); requestMeter = loop.getRequestMeter();
         this.channels = channels;
         this.eventLoop = eventLoop;
         requestQueue = loop.getRequestQueue();
@@ -103,15 +101,7 @@ final class QueryBatches {
     private void startSlice(List<Query> slice, CompletableFuture<@Nullable Void> barrier) {
         Query[] queries = slice.toArray(new Query[0]);
         prefetchQueries(queries);
-        var batch = new QueryBatch(engine, eventLoop, barrier);
-        try (var responder = new BatchResponder(batch, requestMeter)) {
-            for (Query query : queries) {
-                IdleConnection idle = query.stream().findIdleConnection();
-                if (idle != null) {
-                    batch.prepareQuery(query.statement(), idle.session());
-                }
-            }
-            batch.prefetchRows();
+        try (var responder = new BatchResponder(new QueryBatch(engine, eventLoop, barrier), requestMeter)) {
             for (Query query : queries) {
                 query.stream().startQuery(query, responder);
             }

@@ -13,8 +13,7 @@ final class RequestMeter {
     private final AtomicLong unansweredCount = new AtomicLong();
     private @Nullable Histogram polledMicros;
 
-    void recordRequest(long arrivalNanos, long endNanos) {
-        latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - arrivalNanos));
+    void recordRequest(long arrivalNanos, long endNanos) { latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - arrivalNanos));
     }
 
     void recordRefusal() {

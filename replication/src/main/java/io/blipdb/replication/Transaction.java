@@ -1,7 +1,6 @@
 package io.blipdb.replication;
 
 import com.google.common.primitives.Longs;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -177,9 +176,6 @@ public interface Transaction extends AutoCloseable {
     void requireDiskSpace(byte[] key);
 
     boolean hasWrites();
-
-    /** See {@link io.blipdb.storage.StoreSnapshot#prefetchKeys}. */
-    default void prefetchKeys(List<byte[]> keys) {}
 
     /** Returns the objects that the next statement reads, for {@link Prefetcher#loadObjects}. */
     @Nullable

@@ -1,6 +1,5 @@
 package io.blipdb.storage;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  */
 public interface StoreSnapshot extends AutoCloseable {
     byte @Nullable [] get(byte[] key, boolean cacheOnly);
-
-    /** Loads into the CPU cache what reads of {@code keys}, or scans that start at them, will need. Their misses overlap. */
-    default void prefetchKeys(List<byte[]> keys) {}
 
     /** Opens a cursor from {@code from} (inclusive) to {@code to} (exclusive). */
     StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly);

@@ -25,7 +25,6 @@ import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -86,11 +85,6 @@ public final class ReplicatedTransaction implements Transaction {
         return data == null || statements.hasEnded()
                 ? new Object[] {this, statements, settings, snapshot}
                 : data.listFrequentObjects(this, statements);
-    }
-
-    @Override
-    public void prefetchKeys(List<byte[]> keys) {
-        snapshot.getCurrent().getContents().prefetchKeys(keys);
     }
 
     TransactionStatements getStatements() {

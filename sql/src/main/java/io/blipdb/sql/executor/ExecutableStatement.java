@@ -2,7 +2,6 @@ package io.blipdb.sql.executor;
 
 import io.blipdb.replication.StatementKind;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A planned statement. It is immutable, and sessions share it. An execution may be abandoned by an exception and then
@@ -46,11 +45,6 @@ public interface ExecutableStatement {
     /** Returns how a write without a locking clause locks in a transaction of several statements. */
     default StatementKind getWriteKind() {
         return StatementKind.WRITE;
-    }
-
-    /** Returns the key at which an execution starts to read, or null if that is unknown. */
-    default byte @Nullable [] computeFirstKey(StatementContext context) {
-        return null;
     }
 
     void execute(StatementContext context, ResultSink sink);

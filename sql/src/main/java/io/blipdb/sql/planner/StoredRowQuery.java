@@ -79,11 +79,6 @@ record StoredRowQuery(
         });
     }
 
-    @Override
-    public byte @Nullable [] computeFirstKey(StatementContext context) {
-        return requireNonNull(findScan(source)).computeFirstKey(new Object[frameSize], context);
-    }
-
     private static @Nullable IndexScan findScan(RowSource source) {
         return switch (source) {
             case IndexScan scan -> scan;

@@ -1,7 +1,6 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.parser.RequestText;
-import io.blipdb.sql.parser.StatementShape;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +10,6 @@ public final class BatchedQuery {
     private final long arrivalNanos;
     private final CompletableFuture<@Nullable Void> barrier;
     private @Nullable ExecutionControl blockedControl;
-
-    @Nullable
-    StatementShape shape;
 
     /** {@code barrier} is a read barrier that was requested after {@code text} had arrived. */
     public BatchedQuery(RequestText text, long arrivalNanos, CompletableFuture<@Nullable Void> barrier) {

@@ -91,5 +91,6 @@ public final class IdleSession implements SessionSummary {
         foundRowCount = newFoundRowCount;
         state.setFoundRowCount(newFoundRowCount);
         state.setRowCount(-1);
+        
     }
 }

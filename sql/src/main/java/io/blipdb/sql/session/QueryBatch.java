@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -16,8 +18,6 @@ import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.TemplatePlan;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -29,10 +29,9 @@ import org.jspecify.annotations.Nullable;
  * an effect. Only one event loop uses it. See {@code journal/query-batches.md}.
  */
 public final class QueryBatch implements AutoCloseable {
-    private record Execution(
-            BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {}
+    private record Execution(BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {}
 
-    private final SqlEngine engine;
+private final SqlEngine engine;
     private final Transaction transaction;
 
     /** Null if the batch can execute no query. */
@@ -72,48 +71,12 @@ public final class QueryBatch implements AutoCloseable {
 
     /** It records all statistics, because each atomic instruction and clock reading waits for the CPU's pending cache misses. */
     @Override
-    public void close() {
-        transaction.close();
-        if (executions.isEmpty()) {
-            return;
-        }
-        engine.getCounter(StatusCounter.STATEMENTS).add(executions.size());
-        engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executions.size());
-        long endNanos = System.nanoTime();
-        for (Execution execution : executions) {
-            recordStatistics(execution, endNanos);
-        }
-    }
-
-    private final List<byte[]> firstKeys = new ArrayList<>();
-
-    public void prepareQuery(BatchedQuery query, IdleSession session) {
-        PlanningSettings settings = session.getPlanningSettings();
-        StatementShape shape = engine.getPlanCache().getShapes().findShape(query.getText(), settings.parserOptions());
-        query.shape = shape;
-        Plan plan = shape == null || catalog == null
-                ? null
-                : TemplatePlan.findPlan(shape, settings, catalog, query.getArrivalNanos());
-        if (shape != null && plan != null && isEligible(plan)) {
-            var control = new ExecutionControl(engine.getWorkers());
-            control.startPhase(false);
-            var context = new BatchedQueryContext(session, control, engine.getForcedFallbacks(), null);
-            context.startExecution(shape.getParameterValues(), transaction);
-            try {
-                byte[] key = plan.executable().computeFirstKey(context);
-                if (key != null) {
-                    firstKeys.add(key);
-                }
-            } catch (RuntimeException _) {
-            }
-        }
-    }
-
-    public void prefetchRows() {
-        if (firstKeys.size() > 1) {
-            transaction.prefetchKeys(firstKeys);
-        }
-    }
+    public void close() { transaction.close();
+ if (executions.isEmpty()) { return; }
+ engine.getCounter(StatusCounter.STATEMENTS).add(executions.size());
+ engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executions.size());
+ long endNanos = System.nanoTime();
+ for (Execution execution : executions) { recordStatistics(execution, endNanos); } }
 
     private boolean isSnapshotCatalog(Catalog candidate) {
         try {
@@ -127,7 +90,7 @@ public final class QueryBatch implements AutoCloseable {
     private boolean tryExecuteQuery(
             BatchedQuery query, IdleSession session, Account account, Catalog snapshotCatalog, RowOutput output) {
         PlanningSettings settings = session.getPlanningSettings();
-        StatementShape shape = query.shape;
+        StatementShape shape = engine.getPlanCache().getShapes().findShape(query.getText(), settings.parserOptions());
         Plan plan =
                 shape == null ? null : TemplatePlan.findPlan(shape, settings, snapshotCatalog, query.getArrivalNanos());
         StatementDigest digest = plan == null ? null : plan.workHistory().findDigest();
@@ -158,7 +121,7 @@ public final class QueryBatch implements AutoCloseable {
         }
         control.recordCompletion();
         session.recordQuery(context.getFoundRowCount());
-        executions.add(new Execution(query, session, plan, digest, context));
+executions.add(new Execution(query, session, plan, digest, context));
         return true;
     }
 
@@ -171,21 +134,13 @@ public final class QueryBatch implements AutoCloseable {
                 && !plan.workHistory().usesSession();
     }
 
-    private static void recordStatistics(Execution execution, long endNanos) {
-        BatchedQuery query = execution.query();
-        IdleSession session = execution.session();
-        long elapsedNanos = endNanos - query.getArrivalNanos();
-        execution.digest().recordExecution(query.getArrivalNanos(), endNanos);
-        execution
-                .digest()
-                .recordResult(
-                        0,
-                        execution.context().getSentRowCount(),
-                        execution.context().getExaminedRowCount(),
-                        0);
-        session.getSession().setIdleSinceNanos(endNanos);
-        if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) {
-            SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, execution.plan(), elapsedNanos);
-        }
-    }
+private static void recordStatistics(Execution execution, long endNanos) {
+ BatchedQuery query = execution.query();
+ IdleSession session = execution.session();
+ long elapsedNanos = endNanos - query.getArrivalNanos();
+ execution.digest().recordExecution(query.getArrivalNanos(), endNanos);
+ execution.digest().recordResult(0, execution.context().getSentRowCount(), execution.context().getExaminedRowCount(), 0);
+ session.getSession().setIdleSinceNanos(endNanos);
+ if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) { SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, execution.plan(), elapsedNanos); }
+}
 }

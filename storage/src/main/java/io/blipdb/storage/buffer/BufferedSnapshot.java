@@ -39,18 +39,6 @@ final class BufferedSnapshot implements StoreSnapshot {
         }
     }
 
-    @Override
-    public void prefetchKeys(List<byte[]> keys) {
-        LayerStack current = stack;
-        try {
-            if (current.prefetchKeys(keys.toArray(new byte[0][])) == Long.MIN_VALUE) {
-                Thread.onSpinWait();
-            }
-        } catch (IllegalStateException failure) {
-            checkLayerWasRemoved(current.layers().length, failure);
-        }
-    }
-
     /** See {@link LayerStack#countBufferedKeys}. */
     long countBufferedKeys(SearchKey from, SearchKey to) {
         while (true) {

@@ -4,7 +4,6 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.index.SearchKey;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -109,40 +108,6 @@ final class KeyTrie {
                         && getEntry(pointer).findMismatchIndex(key) < 0
                 ? getAddress(pointer)
                 : NO_ADDRESS;
-    }
-
-    /** Follows the paths of {@code keys} one level at a time. The caller must use the meaningless result. */
-    long prefetchKeys(byte[][] keys) {
-        long[] pointers = new long[keys.length];
-        long[] loaded = new long[keys.length];
-        int[] indexes = new int[keys.length];
-        int[] nextSlots = new int[keys.length];
-        long start = root;
-        Arrays.fill(pointers, start);
-        int activeCount = isNode(start) ? keys.length : 0;
-        for (int index = 0; index < activeCount; index++) {
-            indexes[index] = index;
-        }
-        while (activeCount > 0) {
-            for (int rank = 0; rank < activeCount; rank++) {
-                nextSlots[rank] = selectSlot(pointers[indexes[rank]], keys[indexes[rank]]);
-            }
-            slots.readSlots(nextSlots, activeCount, loaded);
-            VarHandle.acquireFence();
-            int remainingCount = 0;
-            for (int rank = 0; rank < activeCount; rank++) {
-                int index = indexes[rank];
-                pointers[index] = loaded[rank];
-                indexes[remainingCount] = index;
-                remainingCount += (int) (loaded[rank] >>> (Long.SIZE - 1));
-            }
-            activeCount = remainingCount;
-        }
-        long sum = 0;
-        for (long pointer : pointers) {
-            sum += pointer == EMPTY ? 0 : getEntry(pointer).prefetchKey();
-        }
-        return sum;
     }
 
     /** Returns a leaf at or below {@code pointer} whose key has the longest common prefix with {@code key}. */

@@ -26,15 +26,6 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
         return base.findValue(key, hasWholeOldestBuffer(), cacheOnly);
     }
 
-    /** The caller must use the meaningless result. */
-    long prefetchKeys(byte[][] keys) {
-        long sum = 0;
-        for (Layer layer : layers) {
-            sum += layer.buffer().prefetchKeys(keys);
-        }
-        return sum + base.prefetchKeys(keys);
-    }
-
     StoreCursor openBaseCursor(SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
         return base.openCursor(from, to, hasWholeOldestBuffer(), reverse, cacheOnly);
     }

@@ -91,10 +91,6 @@ final class WriteBuffer implements AutoCloseable {
         return 2 * putCount - mutations.size();
     }
 
-    long prefetchKeys(byte[][] keys) {
-        return latestAddresses.prefetchKeys(keys);
-    }
-
     /** Returns the address of the entry of {@code key} at {@code version}, or {@code NO_ADDRESS}. */
     long findAddress(byte[] key, long version) {
         return findVisibleAddress(latestAddresses.findAddress(key), version);

@@ -89,10 +89,6 @@ public final class CachedSnapshot {
         return page.hasKeyAt(index, key.bytes()) ? page.readValue(index, source, cacheOnly) : null;
     }
 
-    public long prefetchKeys(byte[][] keys) {
-        return pages.prefetchKeys(keys);
-    }
-
     /** See {@link StoreSnapshot#scan}. */
     public StoreCursor openCursor(
             SearchKey from, SearchKey to, boolean hasNextChanges, boolean reverse, boolean cacheOnly) {

@@ -133,21 +133,6 @@ record Page(byte[] block) {
         return lowIndex;
     }
 
-    int prefetchSlots() {
-        int sum = 0;
-        for (int offset = Math.min(getDataOffset(), block.length) - 1; offset > 0; offset -= 64) {
-            sum += block[offset];
-        }
-        return sum;
-    }
-
-    int guessRowOffset(byte[] key) {
-        return getDataOffset()
-                + RowSlot.getKeyOffset(readSlot(
-                        block,
-                        countLowerFragments(SearchKey.readFragment(key, readField(block, COMMON_LENGTH_FIELD)))));
-    }
-
     /** {@code key} must lie in the page's range. */
     boolean hasKeyAt(int index, byte[] key) {
         return index < getRowCount() && compareKey(index, key) == 0;

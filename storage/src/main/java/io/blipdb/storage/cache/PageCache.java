@@ -91,10 +91,6 @@ final class PageCache {
         return page;
     }
 
-    long prefetchKeys(byte[][] keys) {
-        return pages.prefetchKeys(keys);
-    }
-
     /** Returns the start of the first page after {@code key}, or the end of the key space. */
     SearchKey findNextPageStart(SearchKey key) {
         return pages.findHigherStart(key);

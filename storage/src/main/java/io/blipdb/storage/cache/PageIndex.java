@@ -36,44 +36,6 @@ final class PageIndex implements KeyResolver {
         return reference == NO_REFERENCE ? null : getPage(reference);
     }
 
-    long prefetchKeys(byte[][] keys) {
-        SearchKey[] searchKeys = new SearchKey[keys.length];
-        for (int index = 0; index < keys.length; index++) {
-            searchKeys[index] = SearchKey.of(keys[index]);
-        }
-        long[] references = new long[keys.length];
-        long sum = tree.guessFloorReferences(searchKeys, references);
-        byte[][] table = blocks;
-        byte[][] found = new byte[keys.length][];
-        for (int index = 0; index < keys.length; index++) {
-            found[index] = references[index] == NO_REFERENCE ? null : table[(int) references[index] % table.length];
-        }
-        VarHandle.acquireFence();
-        for (byte[] block : found) {
-            sum += block == null ? 0 : block.length;
-        }
-        for (int index = 0; index < keys.length; index++) {
-            if (found[index] != null && !new Page(found[index]).endsAfter(searchKeys[index])) {
-                found[index] = null;
-            }
-        }
-        for (byte[] block : found) {
-            sum += block == null ? 0 : new Page(block).prefetchSlots();
-        }
-        int[] offsets = new int[keys.length];
-        for (int index = 0; index < keys.length; index++) {
-            offsets[index] = found[index] == null ? 0 : new Page(found[index]).guessRowOffset(keys[index]);
-        }
-        for (int index = 0; index < keys.length; index++) {
-            byte[] block = found[index];
-            sum += block == null
-                    ? 0
-                    : block[Math.min(offsets[index], block.length - 1)]
-                            + block[Math.min(offsets[index] + 64, block.length - 1)];
-        }
-        return sum;
-    }
-
     /** Returns the page with the greatest start before {@code key}. */
     @Nullable
     Page findLower(SearchKey key) {

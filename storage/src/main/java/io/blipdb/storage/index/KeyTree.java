@@ -42,28 +42,6 @@ public final class KeyTree {
         }
     }
 
-    public long guessFloorReferences(SearchKey[] keys, long[] references) {
-        int[] leaves = new int[keys.length];
-        for (int index = 0; index < keys.length; index++) {
-            leaves[index] = findNode(keys[index], true, 0);
-        }
-        long sum = 0;
-        for (int leaf : leaves) {
-            long[] words = pool.getWords(leaf);
-            int offset = NodePool.getOffset(leaf);
-            for (int word = 0; word < NodePool.WORDS_PER_NODE; word += 8) {
-                sum += words[offset + word];
-            }
-        }
-        for (int index = 0; index < keys.length; index++) {
-            long permutation = nodes.getPermutation(leaves[index]);
-            int searchResult = nodes.findRank(leaves[index], permutation, keys[index]);
-            int rank = searchResult < 0 ? ~searchResult - 1 : searchResult;
-            references[index] = rank < 0 ? NO_REFERENCE : nodes.getReference(leaves[index], permutation, rank);
-        }
-        return sum;
-    }
-
     /** Visits all references in key order. No write may run concurrently. */
     public void forEachReference(LongConsumer consumer) {
         visitNode(root.node(), root.level(), consumer);

@@ -117,11 +117,6 @@ public record IndexScan(
                 || consumer.acceptRow();
     }
 
-    public byte @Nullable [] computeFirstKey(@Nullable Object[] frame, StatementContext context) {
-        List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
-        return keyRanges.isEmpty() ? null : keyRanges.getFirst().from();
-    }
-
     IndexCursor openCursor(@Nullable Object[] frame, StatementContext context) {
         return IndexCursor.open(
                 ranges, reverse, (range, isReverse) -> openRange(range, isReverse, context), frame, context);
