@@ -68,7 +68,7 @@ lambda allocation. Restoring those gave 273 against 289 µs.
 - **Stored cells.** The scan of a plain query keeps the stored row, and the encoder copies its strings and prints its numbers. Inside a recorded
   transaction the row is still decoded, because a replay with another plan must compute the same digest.
 - **Prefetch.** An [earlier attempt](event-loop-cache-misses.md) gained nothing. This one reads the 26 objects from one array, and does so
-  again after the request queue and after each wait.
+  again after the request queue and after each wait. [Its loads of single objects had no effect.](query-batches.md)
 
 ## What remains
 

@@ -1,7 +1,5 @@
 package io.blipdb.mysql;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.Capabilities;
@@ -12,6 +10,8 @@ import io.blipdb.sql.session.QueryBatch;
 import io.blipdb.sql.session.RowOutput;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.codec.CellSelection;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the responses of one {@link QueryBatch}, one after another in the same buffer. */
@@ -19,12 +19,13 @@ final class BatchResponder implements RowOutput, AutoCloseable {
     private static final int FIRST_SEQUENCE_ID = 1;
 
     private final QueryBatch batch;
-private final RequestMeter meter;
-private final List<BatchedQuery> answeredQueries = new ArrayList<>();
+    private final RequestMeter meter;
+    private final List<BatchedQuery> answeredQueries = new ArrayList<>();
     private final PacketWriter packets = new PacketWriter();
     private @Nullable ResponseWriter responses;
 
-    BatchResponder(QueryBatch batch, RequestMeter meter) { this.meter = meter;
+    BatchResponder(QueryBatch batch, RequestMeter meter) {
+        this.meter = meter;
         this.batch = batch;
     }
 
@@ -39,7 +40,7 @@ private final List<BatchedQuery> answeredQueries = new ArrayList<>();
         }
         getResponses().writeEndOfResult(false);
         answeredQueries.add(query);
-return packets;
+        return packets;
     }
 
     @Override
@@ -65,8 +66,10 @@ return packets;
     @Override
     public void close() {
         batch.close();
-long endNanos = System.nanoTime();
-for (BatchedQuery query : answeredQueries) { meter.recordRequest(query.getArrivalNanos(), endNanos); }
+        long endNanos = System.nanoTime();
+        for (BatchedQuery query : answeredQueries) {
+            meter.recordRequest(query.getArrivalNanos(), endNanos);
+        }
         packets.truncate(0);
         packets.releaseBuffer();
     }

@@ -41,10 +41,12 @@ final class QueryBatches {
     private final ChannelService channels;
     private final Executor eventLoop;
     private final RequestQueue requestQueue;
-private final RequestMeter requestMeter;
+    private final RequestMeter requestMeter;
     private final Deque<Batch> batches = new ArrayDeque<>();
 
-    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) { engine = loop.getResources().engine(); requestMeter = loop.getRequestMeter();
+    QueryBatches(LoopConnections loop, ChannelService channels, Executor eventLoop) {
+        engine = loop.getResources().engine();
+        requestMeter = loop.getRequestMeter();
         this.channels = channels;
         this.eventLoop = eventLoop;
         requestQueue = loop.getRequestQueue();

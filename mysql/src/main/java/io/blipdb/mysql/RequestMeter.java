@@ -13,7 +13,8 @@ final class RequestMeter {
     private final AtomicLong unansweredCount = new AtomicLong();
     private @Nullable Histogram polledMicros;
 
-    void recordRequest(long arrivalNanos, long endNanos) { latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - arrivalNanos));
+    void recordRequest(long arrivalNanos, long endNanos) {
+        latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - arrivalNanos));
     }
 
     void recordRefusal() {

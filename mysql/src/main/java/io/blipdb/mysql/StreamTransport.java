@@ -482,7 +482,7 @@ final class StreamTransport implements Transport {
         wasMovable = true;
         expectsAutocommit = true;
         idle.timeouts().recordActivity();
-        
+
         if (packets.getSizeBytes() > FrameSink.MAX_CHUNK_BYTES) {
             idleConnection = null;
             sendResponse(idle.createProgress(), packets);

@@ -24,7 +24,9 @@ public final class Lock {
         GLOBAL
     }
 
-    private static final Comparator<Lock> ORDER_OF_EQUAL_KEYS = Comparator.comparing(Lock::end, Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
+    private static final Comparator<Lock> ORDER_OF_EQUAL_KEYS = Comparator.comparing(
+                    Lock::end,
+                    Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
             .thenComparing(Lock::mode, Comparator.reverseOrder())
             .thenComparing(Lock::resource, Comparator.reverseOrder())
             .thenComparing(Lock::flag);

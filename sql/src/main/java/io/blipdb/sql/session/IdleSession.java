@@ -91,6 +91,5 @@ public final class IdleSession implements SessionSummary {
         foundRowCount = newFoundRowCount;
         state.setFoundRowCount(newFoundRowCount);
         state.setRowCount(-1);
-        
     }
 }

@@ -1,7 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.IsolationLevel;
@@ -18,6 +16,8 @@ import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.TemplatePlan;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * an effect. Only one event loop uses it. See {@code journal/query-batches.md}.
  */
 public final class QueryBatch implements AutoCloseable {
-    private record Execution(BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {}
+    private record Execution(
+            BatchedQuery query, IdleSession session, Plan plan, StatementDigest digest, BatchedQueryContext context) {}
 
-private final SqlEngine engine;
+    private final SqlEngine engine;
     private final Transaction transaction;
 
     /** Null if the batch can execute no query. */
@@ -71,12 +72,18 @@ private final SqlEngine engine;
 
     /** It records all statistics, because each atomic instruction and clock reading waits for the CPU's pending cache misses. */
     @Override
-    public void close() { transaction.close();
- if (executions.isEmpty()) { return; }
- engine.getCounter(StatusCounter.STATEMENTS).add(executions.size());
- engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executions.size());
- long endNanos = System.nanoTime();
- for (Execution execution : executions) { recordStatistics(execution, endNanos); } }
+    public void close() {
+        transaction.close();
+        if (executions.isEmpty()) {
+            return;
+        }
+        engine.getCounter(StatusCounter.STATEMENTS).add(executions.size());
+        engine.getCounter(StatusCounter.BATCHED_QUERIES).add(executions.size());
+        long endNanos = System.nanoTime();
+        for (Execution execution : executions) {
+            recordStatistics(execution, endNanos);
+        }
+    }
 
     private boolean isSnapshotCatalog(Catalog candidate) {
         try {
@@ -121,7 +128,7 @@ private final SqlEngine engine;
         }
         control.recordCompletion();
         session.recordQuery(context.getFoundRowCount());
-executions.add(new Execution(query, session, plan, digest, context));
+        executions.add(new Execution(query, session, plan, digest, context));
         return true;
     }
 
@@ -134,13 +141,21 @@ executions.add(new Execution(query, session, plan, digest, context));
                 && !plan.workHistory().usesSession();
     }
 
-private static void recordStatistics(Execution execution, long endNanos) {
- BatchedQuery query = execution.query();
- IdleSession session = execution.session();
- long elapsedNanos = endNanos - query.getArrivalNanos();
- execution.digest().recordExecution(query.getArrivalNanos(), endNanos);
- execution.digest().recordResult(0, execution.context().getSentRowCount(), execution.context().getExaminedRowCount(), 0);
- session.getSession().setIdleSinceNanos(endNanos);
- if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) { SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, execution.plan(), elapsedNanos); }
-}
+    private static void recordStatistics(Execution execution, long endNanos) {
+        BatchedQuery query = execution.query();
+        IdleSession session = execution.session();
+        long elapsedNanos = endNanos - query.getArrivalNanos();
+        execution.digest().recordExecution(query.getArrivalNanos(), endNanos);
+        execution
+                .digest()
+                .recordResult(
+                        0,
+                        execution.context().getSentRowCount(),
+                        execution.context().getExaminedRowCount(),
+                        0);
+        session.getSession().setIdleSinceNanos(endNanos);
+        if (SlowQueryLog.isSlow(session.getStatementSettings(), elapsedNanos)) {
+            SlowQueryLog.recordStatement(session.getSession(), query.getText(), 0, execution.plan(), elapsedNanos);
+        }
+    }
 }
