@@ -8,4 +8,10 @@
   </parent>
   <artifactId>blipdb-program</artifactId>
   <description>The language of stored programs: its compiler and its interpreter.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-annotations</artifactId>
+    </dependency>
+  </dependencies>
 </project>

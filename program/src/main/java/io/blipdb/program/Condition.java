@@ -1,5 +1,6 @@
 package io.blipdb.program;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An error, warning or note in a diagnostics area.
  *
  * @param details the items other than the number, the SQL state and the message
- * @param cause the failure of the SQL statement that has raised the condition, if one has
+ * @param cause the failure of the SQL statement that has raised the condition, if one has. It does not move with a session.
  */
 public record Condition(
         Level level,
@@ -15,7 +16,7 @@ public record Condition(
         String sqlState,
         String message,
         Map<ConditionItem, String> details,
-        @Nullable RuntimeException cause) {
+        @JsonIgnore @Nullable RuntimeException cause) {
     public enum Level {
         NOTE,
         WARNING,
