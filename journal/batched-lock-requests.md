@@ -29,3 +29,8 @@ Batches of 1,000 statements through a router, on three nodes 2 ms apart that sha
 | Connector/J with `rewriteBatchedStatements`, which merges inserts | 44 | 110 | 3,583 | 284 |
 
 The first batches, on cold JVMs, took up to 1,582 ms after the change. What remains is the hop between router and node for each pipelined request.
+
+## After a failed statement
+
+An insert that failed its foreign key kept its predicted insert locks, so others waited for a row that did not exist. It now releases them before its own request. The dry run undoes the inserts that it can foresee, or each
+ignored duplicate would cost a round. The ranges of the statements behind it stayed too, because an executed statement may rely on a covering range. A range is now released unless it contains a key that the transaction has locked.

@@ -38,7 +38,7 @@ A write can skip its round only if no other node can take the lock without askin
 | Answer at once, and fail the commit after a preemption | Two clients are told that they hold the row. |
 | `NOWAIT` and `SKIP LOCKED` repeat their request until the reader has written, gone on, or been idle for 100 ms | Built for reads that queue, and removed by the commit "Remove tentative locks": they waited out a blip of that reader's node, which no promise allows. |
 
-Awaited requests fell from two a sale to one. The rate with preemptible locks was 146/s against 206/s, in single runs of different builds on a busy machine.
+They took the awaited requests from two a sale to one. The rate with preemptible locks was 146/s against 206/s, in single runs of different builds on a busy machine.
 
 Removing them exposed two faults of preemptible locks, in `HotRowMoveTest`, where two clients keep trying `NOWAIT`:
 
@@ -47,11 +47,26 @@ Removing them exposed two faults of preemptible locks, in `HotRowMoveTest`, wher
 | A preempted reader lost its position. The next buyer read the same value, so 219 of about 650 sales failed, and an outdated buyer on a paused node stopped the sale. | It queues for the row again, ahead of all others, and its write inherits that position. Under 1% fail. |
 | The lock expires by its own node's timer, so a plain read on a silent node blocked the row's writers. | The other nodes revoke it after 150 ms. |
 
+The removal costs such a sale its second round again: 86 / 124 / 141 sales/s against 197 / 210 / 216, in the runs of [the next entry](hot-row-latency.md). A trace shows no other added wait.
+
 ## The opening
 
 Buyers who queued before a counter was hot were served one per round. They now leave the queue, but only after one of their node has ended without reading the counter. Otherwise sales that do read it would all become
 deltas and then upgrade. A waiter whose earlier read is outdated fails at once. On four busy cores, the first second of 2,500 buyers had 32 sales without that and 1,953 with it, in one run each.
-**It is not solved:** on the idle machine below, the first second had 27, 2 and 3 sales, and the second 10,000 to 21,700. The cause of that first second was not found.
+That did not solve it: on the idle machine below, the first second had 27, 2 and 3 sales, and the second 10,000 to 21,700. [The cause](#the-first-second) was in the lock table.
+
+### The first second
+
+A timeline of the opening showed pauses of the apply threads of up to 200 ms. Joining a queue counted its requests, through a stream over a `TreeMap` view. An increment passed all other increments to find an exclusive
+request, and each waiter that left examined the whole queue ahead of it. The queue of a key is now indexed by mode and by member (`KeyQueue`).
+
+| | Before | After |
+|---|--:|--:|
+| CPU of three lock tables in three simulated openings of 5,000 buyers | 4.0 s | 0.4 s |
+| Sales in the first second of 2,500 buyers, six openings on the idle machine | 3 / 8,331 / 8,690 / 10,623 / 10,765 / 14,261 | 9,370 / 12,034 / 17,457 / 17,654 / 20,348 / 24,924 |
+| An unrelated update's p99 in those openings, ms | 193 to 289 | 38 to 76 |
+
+Only the first row isolates this change. On four cores that nodes, router and clients share, a first opening with cold code still sells almost nothing for a second.
 
 ## Result
 
@@ -69,7 +84,7 @@ The new one's vCPUs waited 58, 18 and 4 s for the host, and those of 0.3.0 2, 5 
 | `GENERAL_ADMISSION` | 5,583 / 5,314 / 5,568 | 5,098 / 6,003 / 6,064 | | |
 | The same with 256 buyers and no delay | 23,454 / 22,184 / 16,417 | 15,580 / 18,145 / 24,079 | | |
 
-No attempt got 1213 after the first second. The target of 0.5 is missed for three of four patterns: a sale takes 4 to 5 ms there, against 2.3 in the trace, and that difference was not traced.
+No attempt got 1213 after the first second. The target of 0.5 is missed for three of four patterns: a sale takes 4 to 5 ms there, against 2.3 in the trace, for [these reasons](hot-row-latency.md).
 Handing the row over before the commit is durable would show data that may be lost; see [the time of one handoff](lock-handoff.md).
 
 [Reservations](counter-reservations.md) cost a counter's sale up to 39%. With a delay between the nodes the rate is back at that of 0.3.0, through the cheaper lock table and the removed barriers. Without one the ranges overlap,

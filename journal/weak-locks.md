@@ -41,10 +41,18 @@ How many never reach the log depends on how soon the client sends its next state
 
 Clients and router were short of CPU in the last two, so they took longer than half a round. It was not measured on separate machines.
 
+On five separate machines at saturation it was 12 to 17%. There an entry's flight is only half of the round that a statement sees, which also waits for the apply, the store and its event loop. The node now samples that round
+(`RoundSampler`), and keeps a weak request for all of it, less the way to the sequencer. That drops 45 to 54% on the four busy nodes, in one run of a build with other changes too. The gain in capacity was not measured alone.
+
+The rest stay because a client needs 20 ms or more outside the node to send its next statement. A longer delay would break the promise that the lock excludes after one round. Lock entries take 0.17 cores of a node there,
+and the remaining weak requests are a sixth of them. Holding requests [at low load](hot-row-latency.md#options) gains nothing.
+
+The same profile showed a tenth of a core in the search for revocations, which traversed all holders at each tick while any member lagged, and blocked the apply thread meanwhile. It now visits only waiters and their blockers.
+
 ## What went wrong
 
 - **Lowering `AUTO_INCREMENT`** relies on the lock of every id that a client has. Its table lock overtook a weak request, and the id was generated again. The change is now pending for at least one commit, during which inserts await their locks,
-  and it waits up to a second for every node to apply that. The first repair failed intermittently: an insert that was planned before the change and executed again after it kept its weak lock.
+  and it waits for every node to apply that. A limit of one second on that wait let it pass a silent node, whose open insert then got 1213. The first repair failed intermittently: an insert that was planned before the change and executed again after it kept its weak lock.
 - **`LOCK TABLES` and `FLUSH TABLES WITH READ LOCK`** can overtake a weak request too. The writer's commit was fenced, and a replay that met a table lock always failed. It now gives up its weak locks in the locked tables and waits.
   That also closed `global_read_lock_fails_writer_without_locks`.
 - **The lock of a first generated key** only holds back DDL. When its grant counted as acknowledged, a move that found it released failed with 1213. Each weak lock keeps the purpose that it had when it was awaited.
