@@ -41,7 +41,7 @@ final class GroupCommitter {
                     writer.apply(mutation);
                 }
             }
-            writer.sync();
+            io.blipdb.group.Tr.t("syncStart", ""); writer.sync(); io.blipdb.group.Tr.t("syncEnd", "");
             executors.owner().execute(() -> onBatchesDurable.accept(batchCount));
             if (batches.isEmpty()) {
                 writer.writeSyncMarker();

@@ -63,7 +63,7 @@ final class ReplicaThreads {
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
+                io.blipdb.group.Tr.queue(namePrefix.contains("apply")),
                 createThreadFactory(namePrefix),
                 new ThreadPoolExecutor.DiscardPolicy());
     }

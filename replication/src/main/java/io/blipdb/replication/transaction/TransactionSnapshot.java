@@ -263,7 +263,7 @@ final class TransactionSnapshot {
         return needsBarrier;
     }
 
-    CompletableFuture<@Nullable Void> requestBarrier() {
+    CompletableFuture<@Nullable Void> requestBarrier() { io.blipdb.group.Tr.t("barrier", "");
         return recordBarrier(services.barrier().awaitBarrier(executor));
     }
 
