@@ -29,7 +29,7 @@ final class Buyer {
 
     /** Buyer ids count up from 0. */
     Buyer(Statement statement, SaleLedger ledger, long id, boolean isSerializable) {
-        this.statement = Tr.DIR == null ? statement : com.google.common.reflect.Reflection.newProxy(Statement.class, (_, m, a) -> { String s = id + " " + ((String) a[0]).substring(0, Math.min(((String) a[0]).length(), 10)); Tr.t("send", s); try { return m.invoke(statement, a); } catch (java.lang.reflect.InvocationTargetException e) { throw e.getCause(); } finally { Tr.t("recv", s); } });
+        this.statement = statement;
         this.ledger = ledger;
         this.id = id;
         this.isSerializable = isSerializable;

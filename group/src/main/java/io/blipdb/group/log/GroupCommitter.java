@@ -41,7 +41,7 @@ final class GroupCommitter {
                     writer.apply(mutation);
                 }
             }
-            io.blipdb.group.Tr.t("syncStart", ""); writer.sync(); io.blipdb.group.Tr.t("syncEnd", "");
+            writer.sync();
             executors.owner().execute(() -> onBatchesDurable.accept(batchCount));
             if (batches.isEmpty()) {
                 writer.writeSyncMarker();

@@ -139,7 +139,7 @@ public final class Deliverer {
         if (filter.getSeqno() > startSeqno) {
             outstandingBatches.add(new OutstandingBatch(filter.getSeqno(), sizeBytes));
             outstandingBytes += sizeBytes;
-            io.blipdb.group.Tr.t("deliver", filter.getSeqno()); listener.onDeliver(new DeliveryBatch(deliveries, filter.createPosition()));
+            listener.onDeliver(new DeliveryBatch(deliveries, filter.createPosition()));
         }
     }
 }

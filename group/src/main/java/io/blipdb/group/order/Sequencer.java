@@ -142,7 +142,7 @@ public final class Sequencer {
     private void appendPayload(byte[] payload, boolean multicast) {
         checkState(replica.getRole() == Role.SEQUENCER, "role %s cannot assign seqnos", replica.getRole());
         LogEntry entry = new LogEntry(replica.getLog().getLastSeqno() + 1, replica.getPromisedEpoch(), payload);
-        replica.appendEntry(entry); io.blipdb.group.Tr.t("order", entry.seqno() + " " + payload.length);
+        replica.appendEntry(entry);
         streamer.enqueueEntry(entry, multicast);
     }
 }

@@ -129,7 +129,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     }
 
     @Override
-    public void broadcast(byte[] payload, Object context) { io.blipdb.group.Tr.t("broadcast", context == null ? "" : context.getClass().getSimpleName());
+    public void broadcast(byte[] payload, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
         coreThread.execute(() -> getParts().outbox().addBroadcast(payload, context, false, null));
     }

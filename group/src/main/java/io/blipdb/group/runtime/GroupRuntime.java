@@ -42,7 +42,7 @@ public final class GroupRuntime implements Closeable {
             InetSocketAddress address,
             PeerTls tls) {}
 
-    private final ExecutorService writer = new java.util.concurrent.ThreadPoolExecutor(1, 1, 0, java.util.concurrent.TimeUnit.SECONDS, io.blipdb.group.Tr.queue(true), createThreadFactory("log-writer"));
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(createThreadFactory("log-writer"));
     private final ExecutorService reader = Executors.newSingleThreadExecutor(createThreadFactory("log-reader"));
     private final ScheduledExecutorService allocator =
             Executors.newSingleThreadScheduledExecutor(createThreadFactory("log-allocator"));

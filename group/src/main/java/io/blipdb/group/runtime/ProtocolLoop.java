@@ -146,7 +146,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             }
             inputNanos = System.nanoTime();
             long waitNanos = nextTickNanos - inputNanos;
-            if (canSendMore || waitNanos <= 0 || (io.blipdb.group.Tr.mode & 2) != 0) {
+            if (canSendMore || waitNanos <= 0) {
                 eventLoop.runNow(MAX_TASK_BATCH_NANOS);
             } else {
                 eventLoop.run(waitNanos, MAX_TASK_BATCH_NANOS);

@@ -105,11 +105,11 @@ public final class Durability {
     void startSync(Metadata metadata, LogPosition last) {
         dirty = false;
         pendingSyncs.add(new PendingSync(metadata, last, clock.getNowNanos()));
-        io.blipdb.group.Tr.t("appended", last.seqno()); log.sync(syncCallback);
+        log.sync(syncCallback);
     }
 
     private void onSynced() {
-        PendingSync sync = pendingSyncs.removeFirst(); io.blipdb.group.Tr.t("durable", sync.last().seqno());
+        PendingSync sync = pendingSyncs.removeFirst();
         incarnation = sync.metadata().incarnation();
         if (incarnation == nextIncarnation) {
             nextIncarnation = 0;

@@ -465,7 +465,7 @@ public final class Applier {
         @Override
         public void reportResults(CompletionBatch completions) {
             stages.finishStage(Stage.STORE_WRITE, certifiedNanos);
-            io.blipdb.group.Tr.t("published", acknowledgedSeqno); lockAnswers.accept(completions);
+            lockAnswers.accept(completions);
             for (LocalVerdict local : verdicts) {
                 listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
             }

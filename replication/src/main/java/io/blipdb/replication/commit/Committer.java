@@ -81,7 +81,7 @@ public final class Committer {
 
     /** Starts a commit, and takes over the caller's reference to {@code snapshot}. */
     public CompletableFuture<@Nullable Void> submitCommit(
-            CommitRequest request, SharedSnapshot snapshot, Executor executor) { io.blipdb.group.Tr.t("submit", "");
+            CommitRequest request, SharedSnapshot snapshot, Executor executor) {
         var waiter = new Waiter(executor);
         var commit = new PendingCommit(request, snapshot, waiter, ticker.read(), appliedState.getPrimaryLossCount());
         CompletableFuture<@Nullable Void> lockWait = request.acquireLocks();

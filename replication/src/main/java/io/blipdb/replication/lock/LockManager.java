@@ -208,8 +208,9 @@ public final class LockManager {
         if (!locks.isEmpty() || owner.hasUngrantedWeakLocks()) {
             synchronized (this) {
                 owner.weakLocks.addLocks(locks, purpose);
-                requests.requestWeakLocks(owner, false); } outbox.flushCommands();
-if ((io.blipdb.group.Tr.mode & 1) != 0 && owner.executor instanceof java.util.concurrent.ScheduledExecutorService s) { var _ = s.schedule(outbox::flushCommands, outbox.lastFlightNanos / 2 + 1000, java.util.concurrent.TimeUnit.NANOSECONDS); }
+                requests.requestWeakLocks(owner, false);
+            }
+            outbox.flushCommands();
         }
     }
 

@@ -64,7 +64,7 @@ public final class LockOutbox {
     private final Map<Long, WeakRequest> weakRequests = new LinkedHashMap<>();
 
     private List<LockCommand> queuedCommands = new ArrayList<>();
-    private boolean isSending; volatile long lastFlightNanos;
+    private boolean isSending;
 
     LockOutbox(Group group, Ticker ticker) {
         this.group = group;
@@ -95,7 +95,7 @@ public final class LockOutbox {
     }
 
     synchronized void onEntryEnded() {
-        lastFlightNanos = ticker.read() - sendTimesNanos.remove();
+        sendTimesNanos.remove();
     }
 
     /** Keeps the commands of an entry that the group had no room for. */
@@ -139,7 +139,7 @@ public final class LockOutbox {
     }
 
     private void queueDueWeakRequests(long nowNanos) {
-        long delay0 = sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT ? 0 : computeWeakDelayNanos(nowNanos); long delayNanos = (io.blipdb.group.Tr.mode & 1) != 0 ? Math.max(delay0, lastFlightNanos / 2) : delay0;
+        long delayNanos = sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT ? 0 : computeWeakDelayNanos(nowNanos);
         weakRequests
                 .values()
                 .removeIf(request ->

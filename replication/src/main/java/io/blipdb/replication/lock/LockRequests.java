@@ -79,7 +79,7 @@ final class LockRequests {
         if (lockLoss != null) {
             return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
         }
-        counters.increment(Counter.CLUSTER_LOCK_REQUESTS); io.blipdb.group.Tr.spin(owner.executor);
+        counters.increment(Counter.CLUSTER_LOCK_REQUESTS);
         var wait =
                 new Wait(requestFactory, new Waiter(outbox.getRounds().observeRequest(owner)), purpose, timeoutNanos);
         owner.wait = wait;
@@ -283,7 +283,7 @@ final class LockRequests {
                 continue;
             }
             if (wait.failure == null) {
-                io.blipdb.group.Tr.t("grant", owner.hasQueued); recordGrant(owner, wait.purpose);
+                recordGrant(owner, wait.purpose);
             }
             endWait(owner, wait.failure, completions);
         }

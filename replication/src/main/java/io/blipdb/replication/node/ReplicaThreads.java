@@ -63,7 +63,7 @@ final class ReplicaThreads {
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                io.blipdb.group.Tr.queue(namePrefix.contains("apply")),
+                new LinkedBlockingQueue<>(),
                 createThreadFactory(namePrefix),
                 new ThreadPoolExecutor.DiscardPolicy());
     }

@@ -76,7 +76,7 @@ public final class CompletionBatch implements AutoCloseable {
                     stages.finishStage(Stage.WAKE_UP, startNanos);
                 }
                 Prefetcher.loadSelected(completions, Completion::future);
-                io.blipdb.group.Tr.t("wake", ""); completions.forEach(Completion::completeFuture);
+                completions.forEach(Completion::completeFuture);
             };
             try {
                 executor.execute(task);

@@ -497,7 +497,7 @@ final class TransactionData {
 
     /** Discards the execution, and starts to move the snapshot past every commit so far. */
     RestartStatementException restartOnLatestSnapshot() {
-        io.blipdb.group.Tr.t("restart", ""); long seqno = services.appliedState().getWindow().getCertifiedSeqno();
+        long seqno = services.appliedState().getWindow().getCertifiedSeqno();
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
         lastAdvance = snapshot.advanceAfter(snapshot.awaitSeqno(seqno), getTable());

@@ -263,7 +263,7 @@ final class TransactionSnapshot {
         return needsBarrier;
     }
 
-    CompletableFuture<@Nullable Void> requestBarrier() { io.blipdb.group.Tr.t("barrier", "");
+    CompletableFuture<@Nullable Void> requestBarrier() {
         return recordBarrier(services.barrier().awaitBarrier(executor));
     }
 

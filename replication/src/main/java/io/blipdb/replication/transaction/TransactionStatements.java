@@ -107,7 +107,7 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> beginStatement() { io.blipdb.group.Tr.t("begin", "");
+    public CompletableFuture<@Nullable Void> beginStatement() {
         checkState(!ended, "The transaction has ended");
         if (singleQuery && data == null && plannedAccesses.isEmpty() && !snapshot.isPresent()) {
             return services.appliedState().isPrimary()
@@ -211,7 +211,7 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> acquireLocksAndValidate() { io.blipdb.group.Tr.t("executed", "");
+    public CompletableFuture<@Nullable Void> acquireLocksAndValidate() {
         if (data == null && !speculative && !snapshot.isUnverified()) {
             return COMPLETED;
         }
