@@ -58,6 +58,21 @@ class TableLockTest {
     }
 
     @Test
+    void viewObeysTheLocksOfATableThatATemporaryOneHides() {
+        other.execute("SET lock_wait_timeout = 1; CREATE VIEW v AS SELECT * FROM price");
+        other.execute("CREATE TEMPORARY TABLE price (id INT)");
+        holder.execute("LOCK TABLES price WRITE");
+        assertThat(other.getErrorNumber("INSERT INTO price VALUES (1); SELECT * FROM price"))
+                .isZero();
+        assertThat(other.getErrorNumber("SELECT * FROM v")).isEqualTo(1205);
+
+        holder.execute("UNLOCK TABLES");
+        assertThat(other.getErrorNumber("LOCK TABLES counter READ; SELECT * FROM v"))
+                .isEqualTo(1100);
+        assertThat(other.getErrorNumber("LOCK TABLES v READ; SELECT * FROM v")).isZero();
+    }
+
+    @Test
     void transactionThatStartedDuringLockSeesWhatUnlockCommitted() {
         holder.execute("SET autocommit = 0; LOCK TABLES counter WRITE");
         other.execute("BEGIN; INSERT INTO price VALUES (1)");

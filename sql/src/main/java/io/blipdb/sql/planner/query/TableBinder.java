@@ -168,7 +168,9 @@ final class TableBinder {
             environment.requireSelectPrivilege(name, context);
         }
         Table table = catalog.getTable(name);
-        context.recordTableUse(name, locking != null && locking.exclusive());
+        if (!table.isTemporary()) {
+            context.recordTableUse(name, locking != null && locking.exclusive());
+        }
         context.getProgramUses().recordTableRead(name);
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));

@@ -284,8 +284,6 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public void recordTableUse(QualifiedName table, boolean exclusive) {
         tableNames.add(table);
-        if (getCatalog().findTemporaryTable(table) == null) {
-            tableUses.add(new TableUse(table, exclusive));
-        }
+        tableUses.add(new TableUse(table, exclusive));
     }
 }

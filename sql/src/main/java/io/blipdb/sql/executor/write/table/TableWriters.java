@@ -27,7 +27,9 @@ public final class TableWriters {
             Table table = pendingTables.remove();
             if (!reachable.writers.containsKey(table.getQualifiedName())) {
                 if (reachable.writers.isEmpty()) {
-                    context.recordTableUse(table.getQualifiedName(), true);
+                    if (!table.isTemporary()) {
+                        context.recordTableUse(table.getQualifiedName(), true);
+                    }
                 } else {
                     context.recordCascade(table.getQualifiedName());
                 }

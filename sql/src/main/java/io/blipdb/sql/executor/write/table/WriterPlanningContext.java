@@ -17,7 +17,7 @@ public interface WriterPlanningContext {
     /** Records a privilege that the session checks before each execution of the plan. */
     void requirePrivilege(RequiredPrivilege privilege);
 
-    /** Reports that the statement reads {@code table}, or if {@code exclusive} that it writes it or reads it FOR UPDATE. */
+    /** Reports that the statement reads the permanent {@code table}, or if {@code exclusive} that it writes it or reads it FOR UPDATE. */
     default void recordTableUse(QualifiedName table, boolean exclusive) {}
 
     /** Returns the listener for writes of {@code table}, or null if no pending schema change needs one. */
