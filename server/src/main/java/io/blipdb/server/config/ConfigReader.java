@@ -144,7 +144,7 @@ public final class ConfigReader {
                 learner,
                 table.getQuotedNumber("promotion_id"),
                 members,
-                table.findPath("data_dir", file).orElse(file.resolveSibling("data")),
+                parseDataDirectory(file, table),
                 table.findPath("runtime_dir", file),
                 table.findLocation("archive_dir", file),
                 table.findPath("archive_passphrase_file", file),
@@ -169,6 +169,10 @@ public final class ConfigReader {
         };
     }
 
+    private static Path parseDataDirectory(Path file, TomlTable table) {
+        return table.findPath("data_dir", file).orElse(file.resolveSibling("data"));
+    }
+
     private static SqlSettings parseSqlSettings(Path file, TomlTable table) {
         CredentialFiles credentials = new CredentialFiles(file.resolveSibling(""));
         return new SqlSettings(
@@ -179,7 +183,8 @@ public final class ConfigReader {
                 table.getDuration("slow_query_threshold", "1ms", Duration.ofSeconds(1)),
                 table.getDuration("drain_timeout", "0s", Duration.ofSeconds(5)),
                 table.getDuration("warm_up_timeout", "0s", Duration.ofSeconds(60)),
-                table.findPath("audit_dir", file),
+                table.findPath("audit_dir", file)
+                        .orElse(NodeConfig.getDefaultAuditDirectory(parseDataDirectory(file, table))),
                 table.getSizeBytes("audit_retention", "4MiB").orElse(1L << 30));
     }
 

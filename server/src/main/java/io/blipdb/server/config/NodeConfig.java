@@ -54,7 +54,7 @@ public record NodeConfig(
             Duration slowQueryThreshold,
             Duration drainTimeout,
             Duration warmUpTimeout,
-            Optional<Path> auditDirectory,
+            Path auditDirectory,
             long auditRetentionBytes) {}
 
     /** Explicit limits. An absent one is derived from the machine. */
@@ -92,5 +92,9 @@ public record NodeConfig(
                 VersionRange.SUPPORTED,
                 learner,
                 promotionId);
+    }
+
+    public static Path getDefaultAuditDirectory(Path dataDirectory) {
+        return dataDirectory.resolve("audit");
     }
 }

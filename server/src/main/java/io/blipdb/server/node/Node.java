@@ -32,7 +32,7 @@ import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.account.SecretCipher;
-import io.blipdb.sql.audit.AuditSettings;
+import io.blipdb.sql.audit.AuditCategory;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContext;
@@ -214,10 +214,11 @@ public final class Node {
 
     private static SqlEngineOptions createEngineOptions(NodeConfig config, NodeResources resources) throws IOException {
         config.getCredentials().checkEncryptionKeyPermissions();
-        Path auditDirectory =
-                config.sql().auditDirectory().orElse(config.dataDirectory().resolve("audit"));
+        Path auditDirectory = config.sql().auditDirectory();
+        long categoryBytes = config.sql().auditRetentionBytes() / AuditCategory.values().length;
+        // The default directory is created with its first file. Any other could be a volume that is not mounted.
         checkArgument(
-                config.sql().auditDirectory().isEmpty()
+                auditDirectory.equals(NodeConfig.getDefaultAuditDirectory(config.dataDirectory()))
                         || (Files.isDirectory(auditDirectory) && Files.isWritable(auditDirectory)),
                 "audit_dir %s is not a writable directory",
                 auditDirectory);
@@ -229,7 +230,7 @@ public final class Node {
                 config.dataDirectory(),
                 new SecretCipher(config.getCredentials().readEncryptionKey()),
                 config.dataDirectory().resolve("connection-ids"),
-                new AuditSettings(auditDirectory, config.sql().auditRetentionBytes()));
+                category -> new RotatingFiles(auditDirectory, category.getFilePrefix(), categoryBytes));
     }
 
     private static Function<ChannelService, MySqlServerOptions> loadServerOptions(

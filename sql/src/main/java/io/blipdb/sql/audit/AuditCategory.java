@@ -11,7 +11,7 @@ public enum AuditCategory {
     /** The other statements of the audited users. */
     STATEMENTS;
 
-    String getFilePrefix() {
+    public String getFilePrefix() {
         return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, name());
     }
 }

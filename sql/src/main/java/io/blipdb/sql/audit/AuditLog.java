@@ -26,15 +26,14 @@ public final class AuditLog implements AutoCloseable {
     private final String nodeName;
     private final Map<AuditCategory, AuditWriter> writers = new EnumMap<>(AuditCategory.class);
 
-    public AuditLog(AuditSettings settings, String nodeName) {
+    public AuditLog(AuditSinks sinks, String nodeName) {
         this.nodeName = nodeName;
-        long categoryBytes = settings.retentionBytes() / AuditCategory.values().length;
         for (AuditCategory category : AuditCategory.values()) {
-            var files = new RotatingFiles(settings.directory(), category.getFilePrefix(), categoryBytes);
             writers.put(
                     category,
                     new AuditWriter(
-                            files, count -> encodeRecord(createRecord("gap").put("lost_records", count))));
+                            sinks.createSink(category),
+                            count -> encodeRecord(createRecord("gap").put("lost_records", count))));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.account.SecretCipher;
-import io.blipdb.sql.audit.AuditSettings;
+import io.blipdb.sql.audit.AuditSinks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -26,7 +26,7 @@ public record SqlEngineOptions(
         Path spillDirectory,
         SecretCipher credentialCipher,
         @Nullable Path connectionIdFile,
-        @Nullable AuditSettings audit) {
+        @Nullable AuditSinks audit) {
     private static final String PROCESS_KEY = UUID.randomUUID().toString();
 
     /** For an engine whose cluster and data do not outlast this process. */

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.sql.audit.AuditSettings;
+import io.blipdb.sql.audit.LineSink;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.storage.Directories;
@@ -13,6 +13,7 @@ import io.blipdb.storage.memory.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,20 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
 class SessionAuditTest {
+    private record FileSink(Path file) implements LineSink {
+        @Override
+        public void appendLine(byte[] line) throws IOException {
+            Files.createDirectories(file.getParent());
+            Files.write(file, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        }
+
+        @Override
+        public void syncLines() {}
+
+        @Override
+        public void close() {}
+    }
+
     private final Path directory;
 
     @AutoClose
@@ -37,7 +52,8 @@ class SessionAuditTest {
 
     SessionAuditTest(@TempDir Path parent) {
         directory = parent.resolve("audit");
-        database = new TestDatabase(new MemoryStore(), new AuditSettings(directory, 4 << 20));
+        database = new TestDatabase(
+                new MemoryStore(), category -> new FileSink(directory.resolve(category.getFilePrefix() + "-1.jsonl")));
         root = database.connect();
         root.execute("""
                 CREATE TABLE seat (id INT PRIMARY KEY, sold INT); INSERT INTO seat VALUES (1, 0), (2, 0);

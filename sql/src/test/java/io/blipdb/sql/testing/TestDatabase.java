@@ -6,7 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.account.SecretCipher;
-import io.blipdb.sql.audit.AuditSettings;
+import io.blipdb.sql.audit.AuditSinks;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
@@ -27,7 +27,7 @@ public final class TestDatabase implements AutoCloseable {
     public static final int WORKER_THREAD_COUNT = 2;
     private final SecretCipher cipher = new SecretCipher("test key");
     private final StandaloneReplica replica;
-    private final @Nullable AuditSettings audit;
+    private final @Nullable AuditSinks audit;
     private final SqlEngine engine;
     private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
 
@@ -40,7 +40,7 @@ public final class TestDatabase implements AutoCloseable {
         this(store, null);
     }
 
-    public TestDatabase(Store store, @Nullable AuditSettings audit) {
+    public TestDatabase(Store store, @Nullable AuditSinks audit) {
         this.audit = audit;
         replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         engine = createEngine();

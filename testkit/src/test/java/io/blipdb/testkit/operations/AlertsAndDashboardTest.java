@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 class AlertsAndDashboardTest {
     /** An identifier with an underscore that is neither a function nor a variable of Grafana. No label has one. */
-    private static final Pattern METRIC_NAME = Pattern.compile("\\b[a-z]+_\\w+\\b(?!\\()");
+    private static final Pattern METRIC_NAME = Pattern.compile("\\b[a-z]+_\\w+\\b(?!\\()(\\{variable=\"\\w+\"})?");
 
     @Test
     void promtoolAcceptsTheRulesAndEachAlertFiresInAUnitTest() throws Exception {

@@ -1,7 +1,8 @@
-package io.blipdb.sql.audit;
+package io.blipdb.server.node;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.blipdb.sql.audit.LineSink;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.DurableFiles;
 import java.io.IOException;

@@ -1,0 +1,38 @@
+package io.blipdb.server.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RotatingFilesTest {
+    @Test
+    void rotationKeepsTheNewestLinesWithinTheBudgetAcrossRestarts(@TempDir Path directory) throws IOException {
+        Path otherFile = Files.writeString(directory.resolve("failed-logins-000000001.jsonl"), "other");
+        List<String> lines = new ArrayList<>();
+        for (int restart = 0; restart < 3; restart++) {
+            try (var files = new RotatingFiles(directory, "logins", 800)) {
+                for (int index = 0; index < 55; index++) {
+                    lines.add("%09d".formatted(lines.size()));
+                    files.appendLine((lines.getLast() + "\n").getBytes(US_ASCII));
+                }
+            }
+        }
+
+        Files.delete(otherFile);
+        List<String> keptLines = new ArrayList<>();
+        for (Path file : Directories.listEntries(directory).stream().sorted().toList()) {
+            keptLines.addAll(Files.readAllLines(file));
+        }
+        assertThat(keptLines)
+                .hasSizeBetween(60, 80)
+                .isEqualTo(lines.subList(lines.size() - keptLines.size(), lines.size()));
+    }
+}
