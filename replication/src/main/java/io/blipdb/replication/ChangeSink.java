@@ -34,12 +34,12 @@ public interface ChangeSink {
     /** Discards all output, because the switch key is absent. */
     void deleteOutput();
 
-    /** Returns whether previous values of the keyspace are worth reading ahead. Other threads call it between commits. */
+    /** Returns whether previous values of the keyspace are worth reading ahead. Other threads call it, as they call the next method. */
     boolean needsPreviousValues(int keyspaceId);
 
     /**
      * Does the part of the work on a small {@code value} that needs no order, or returns null. Several threads call it at
-     * once, between commits, so commits that change the catalog may still precede the one that has the value.
+     * once, also during {@link #addCommit} of an earlier commit, but only after all earlier changes of the catalog.
      */
     @Nullable
     PreparedValue prepareValue(int keyspaceId, byte[] value);

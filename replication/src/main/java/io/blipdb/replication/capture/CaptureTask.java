@@ -13,7 +13,7 @@ sealed interface CaptureTask {
 
     record Suspend() implements CaptureTask {}
 
-    record Commit(long seqno, byte[] payload) implements CaptureTask {
+    record Commit(long seqno, byte[] payload, boolean changesCatalog) implements CaptureTask {
         /** Stands for the heap that does not grow with the payload, such as the defaults in a row image. */
         private static final int OVERHEAD_BYTES = 1024;
 

@@ -12,8 +12,6 @@ import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.storage.StoreCursor;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,7 +32,6 @@ final class CaptureWorker implements AutoCloseable {
     /** Polling batches the commits, and saves the apply thread a wake-up. */
     static final Duration ROUND_INTERVAL = Duration.ofMillis(10);
 
-    private static final int GROUP_SIZE = 128;
     private static final int READER_THREAD_COUNT = 8;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -140,15 +137,13 @@ final class CaptureWorker implements AutoCloseable {
 
     private void passTasks(List<CaptureTask> round) {
         var values = new PreviousValues(requireNonNull(base).getContents(), evaluator, sink);
-        Iterator<PreviousValues.Writes> readCommits = Collections.emptyIterator();
+        List<CaptureTask.Commit> commits =
+                FluentIterable.from(round).filter(CaptureTask.Commit.class).toList();
+        var readCommits = new ReadAheadQueue(values, commits, readers, maxBacklogBytes / 8);
         try {
             for (int index = 0; index < round.size(); index++) {
                 if (round.get(index) instanceof CaptureTask.Commit) {
-                    if (!readCommits.hasNext()) {
-                        readCommits = readAhead(values, round.subList(index, round.size()))
-                                .iterator();
-                    }
-                    values.passCommit(readCommits.next(), round.subList(index + 1, round.size()));
+                    values.passCommit(readCommits.takeCommit(), round.subList(index + 1, round.size()));
                 } else if (round.get(index) instanceof CaptureTask.Flush flush) {
                     flush.state().complete(sink.captureState());
                 }
@@ -157,19 +152,6 @@ final class CaptureWorker implements AutoCloseable {
             round.forEach(CaptureWorker::discardTask);
             throw failure;
         }
-    }
-
-    /** A full group means a high rate or a backlog, as from reads that miss the cache, and is read in parallel. */
-    private List<PreviousValues.Writes> readAhead(PreviousValues values, List<CaptureTask> remainingTasks) {
-        List<CaptureTask.Commit> group = FluentIterable.from(remainingTasks)
-                .filter(CaptureTask.Commit.class)
-                .limit(GROUP_SIZE)
-                .toList();
-        return group.size() < GROUP_SIZE
-                ? group.stream().map(values::readAhead).toList()
-                : readers.submit(() ->
-                                group.parallelStream().map(values::readAhead).toList())
-                        .join();
     }
 
     private void startSink(CaptureTask.Start start) {

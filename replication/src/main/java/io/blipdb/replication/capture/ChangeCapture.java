@@ -75,7 +75,7 @@ public final class ChangeCapture implements AutoCloseable {
             return true;
         }
         if (isSwitchedOn) {
-            var commit = new CaptureTask.Commit(seqno, payload);
+            var commit = new CaptureTask.Commit(seqno, payload, changesCatalog);
             roundBytes += commit.getWeightBytes();
             worker.addTask(commit);
         }

@@ -30,7 +30,7 @@ class ChangeCaptureTest {
     private static final byte[] KEY = Bytes.concat(Keys.getKeyspaceStart(Keys.FIRST_USER_KEYSPACE_ID), new byte[1]);
     private static final int BACKLOG_COMMIT_COUNT = 640;
     private static final long MAX_BACKLOG_BYTES =
-            BACKLOG_COMMIT_COUNT * new CaptureTask.Commit(1, encodeCommit(1)).getWeightBytes();
+            BACKLOG_COMMIT_COUNT * new CaptureTask.Commit(1, encodeCommit(1), false).getWeightBytes();
 
     private final Store store = new MemoryStore();
     private final BlockingSink sink = new BlockingSink();
@@ -51,7 +51,7 @@ class ChangeCaptureTest {
             synchronized (this) {
                 worker.addTask(new CaptureTask.Start(acquireSnapshot(), this::acquireSnapshot, new byte[0]));
                 while (!worker.isBacklogFull()) {
-                    worker.addTask(new CaptureTask.Commit(appliedSeqno + 1, applyCommit()));
+                    worker.addTask(new CaptureTask.Commit(appliedSeqno + 1, applyCommit(), false));
                 }
             }
             sink.firstCommit.join();

@@ -38,7 +38,7 @@ class PreviousValuesTest {
             }
             try (StoreSnapshot base = store.createSnapshot()) {
                 CommittedWrites writes = new PreviousValues(base, DeltaEvaluator.REJECT_ALL, new FakeSink(imageBytes))
-                        .readAhead(new CaptureTask.Commit(1, encoder.toByteArray()));
+                        .readAhead(new CaptureTask.Commit(1, encoder.toByteArray(), false));
 
                 assertThat(countPreparedValues(writes)).isEqualTo(expectedCount);
                 for (int index = 0; index < ROW_COUNT; index++) {
