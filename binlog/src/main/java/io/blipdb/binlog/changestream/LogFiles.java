@@ -1,5 +1,6 @@
 package io.blipdb.binlog.changestream;
 
+import io.blipdb.storage.DiskSpace;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -33,11 +34,7 @@ final class LogFiles implements Closeable {
 
     private static final int VOLUME_BYTES_PER_DEFAULT_LOG_BYTE = 20;
 
-    /** The margin that the store and the group's log have on the volume. */
-    private static final int VOLUME_BYTES_PER_RESERVED_BYTE = 16;
-
-    private static final long MIN_RESERVED_BYTES = 32L << 20;
-    private static final long MAX_RESERVED_BYTES = 2L << 30;
+    
 
     /** A write goes through a direct buffer of its size, which the thread keeps. */
     private static final int MAX_WRITE_BYTES = 1 << 20;
@@ -233,8 +230,7 @@ final class LogFiles implements Closeable {
      */
     static boolean hasSpace(Path directory) {
         File volume = directory.toFile();
-        long reservedBytes = Math.clamp(
-                volume.getTotalSpace() / VOLUME_BYTES_PER_RESERVED_BYTE, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
+        long reservedBytes = DiskSpace.computeMarginBytes(volume.getTotalSpace());
         long remainingBytes = volume.getUsableSpace() - MAX_WRITE_BYTES;
         return remainingBytes >= reservedBytes
                 || remainingBytes
