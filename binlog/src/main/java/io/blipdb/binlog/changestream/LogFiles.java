@@ -1,6 +1,5 @@
 package io.blipdb.binlog.changestream;
 
-import io.blipdb.storage.DiskSpace;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import io.blipdb.binlog.changestream.format.EventBuffer;
 import io.blipdb.binlog.changestream.format.EventWriter;
 import io.blipdb.binlog.changestream.format.LogIdentity;
+import io.blipdb.storage.DiskSpace;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -33,8 +33,6 @@ final class LogFiles implements Closeable {
     private static final int VOLUME_BYTES_PER_MIN_FREE_BYTE = 10;
 
     private static final int VOLUME_BYTES_PER_DEFAULT_LOG_BYTE = 20;
-
-    
 
     /** A write goes through a direct buffer of its size, which the thread keeps. */
     private static final int MAX_WRITE_BYTES = 1 << 20;

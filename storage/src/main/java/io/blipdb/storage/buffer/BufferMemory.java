@@ -2,8 +2,6 @@ package io.blipdb.storage.buffer;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * The native memory of one write buffer. Readers take no reference to it. Once it is closed, the JVM fails their next
@@ -19,16 +17,12 @@ final class BufferMemory implements AutoCloseable {
         this.pool = pool;
     }
 
-    /**
-     * Returns at least {@code minSizeBytes} with arbitrary contents. Only a large transaction exhausts the pool. A copy
-     * between a segment and an array calls into the JVM under the launcher's options, which one of a buffer does not.
-     */
-    ByteBuffer allocateChunk(int minSizeBytes) {
+    /** Returns at least {@code minSizeBytes} with arbitrary contents. Only a large transaction exhausts the pool. */
+    MemorySegment allocateChunk(int minSizeBytes) {
         MemorySegment pooled = minSizeBytes <= ChunkPool.CHUNK_BYTES ? pool.tryAcquireChunk(arena) : null;
-        MemorySegment chunk = pooled != null
+        return pooled != null
                 ? pooled
                 : arena.allocate(Math.max(minSizeBytes, ChunkPool.CHUNK_BYTES), CACHE_LINE_BYTES);
-        return chunk.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
     @Override

@@ -21,7 +21,7 @@ record Entry(ByteBuffer chunk, int offset, @Nullable SpillFile spillFile) {
     private static final int SPILLED_LENGTH = -2;
     private static final int SPILL_REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int SHORT_ENTRY_BYTES = 40;
+    static final int SHORT_ENTRY_BYTES = 40;
     private static final int MAX_PREFETCHED_BYTES = 1024;
 
     static int computeSizeBytes(Mutation mutation) {

@@ -1,8 +1,6 @@
 package io.blipdb.storage.buffer;
 
 import io.blipdb.storage.Mutation;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +18,8 @@ final class EntryArena {
 
     private static final int CHUNK_BYTES = ChunkPool.CHUNK_BYTES - PADDING_BYTES;
 
-    private final BufferMemory memory;
+    private final ChunkTable chunks;
     private final @Nullable SpillFile spillFile;
-    private volatile ByteBuffer[] chunks = new ByteBuffer[16];
-    private int chunkCount;
     private long endAddress;
     private long sizeBytes;
     private long spilledBytes;
@@ -31,7 +27,7 @@ final class EntryArena {
 
     /** Without a {@code spillFile}, all values stay in memory. */
     EntryArena(BufferMemory memory, @Nullable SpillFile spillFile) {
-        this.memory = memory;
+        this.chunks = new ChunkTable(memory);
         this.spillFile = spillFile;
     }
 
@@ -50,7 +46,15 @@ final class EntryArena {
     }
 
     Entry getEntry(long address) {
-        return new Entry(chunks[(int) (address >>> OFFSET_BITS)], (int) address & ((1 << OFFSET_BITS) - 1), spillFile);
+        return new Entry(
+                chunks.getChunk((int) (address >>> OFFSET_BITS)), (int) address & ((1 << OFFSET_BITS) - 1), spillFile);
+    }
+
+    /** Like {@link Entry#prefetchKey}, for the threads that {@link ChunkTable#readOwnWord} allows. */
+    int prefetchOwnKey(long address) {
+        int index = (int) (address >>> OFFSET_BITS);
+        return (int) (chunks.readOwnWord(index, (int) address)
+                + chunks.readOwnWord(index, (int) address + Entry.SHORT_ENTRY_BYTES - 1));
     }
 
     /** Appends the entry of {@code mutation}, a point mutation, and returns its address. */
@@ -69,20 +73,14 @@ final class EntryArena {
     /** Returns the address of {@code entryBytes} unused bytes. An oversized entry gets a chunk of its own. */
     long allocateEntry(int entryBytes) {
         if (entryBytes > freeBytes) {
-            endAddress = (long) chunkCount << OFFSET_BITS;
+            endAddress = (long) chunks.getChunkCount() << OFFSET_BITS;
             freeBytes = Math.max(entryBytes, CHUNK_BYTES);
-            addChunk(freeBytes);
+            chunks.addChunk(freeBytes + PADDING_BYTES);
+            sizeBytes += freeBytes;
         }
         freeBytes -= entryBytes;
         long address = endAddress;
         endAddress += Math.min(entryBytes, CHUNK_BYTES);
         return address;
-    }
-
-    private void addChunk(int chunkBytes) {
-        ByteBuffer[] table = chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkCount);
-        table[chunkCount++] = memory.allocateChunk(chunkBytes + PADDING_BYTES);
-        chunks = table;
-        sizeBytes += chunkBytes;
     }
 }

@@ -46,8 +46,7 @@ final class EntryBatches implements Iterator<List<Mutation>> {
     /** Entries are scattered. Each of these short loops overlaps many CPU cache misses. */
     private void prefetchEntries(int endIndex) {
         for (int index = nextIndex; index < endIndex; index++) {
-            prefetchResults[index - nextIndex] =
-                    arena.getEntry(addresses.getAddress(index)).prefetchKey();
+            prefetchResults[index - nextIndex] = arena.prefetchOwnKey(addresses.getAddress(index));
         }
         for (int index = nextIndex; index < endIndex; index++) {
             prefetchResults[index - nextIndex] +=

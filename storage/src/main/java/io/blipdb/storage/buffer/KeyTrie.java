@@ -131,7 +131,7 @@ final class KeyTrie {
         return selectSymbol(getEntry(leaf).getKeyByte(position >>> 2), position);
     }
 
-    /** Visits the address of each key's latest entry, in key order. No write may run concurrently. */
+    /** Visits the address of each key's latest entry, in key order. No write or closing may run concurrently. */
     void forEachAddress(LongConsumer consumer) {
         var pending = new PointerStack();
         pending.push(getRoot());
@@ -139,7 +139,9 @@ final class KeyTrie {
             long pointer = pending.pop();
             if (isNode(pointer)) {
                 int startIndex = pending.getSize();
-                pending.pushChildren(this, pointer, 0, SLOT_COUNT - 1, false);
+                for (int symbol = SLOT_COUNT - 1; symbol >= 0; symbol--) {
+                    pending.push(slots.readOwnSlot(getFirstSlot(pointer) + symbol));
+                }
                 for (int index = startIndex; index < pending.getSize(); index++) {
                     loadedWords[index - startIndex] = prefetchNode(pending.getPointer(index));
                 }
@@ -175,11 +177,13 @@ final class KeyTrie {
             activeSlots[index] = selectSlot(root, groupKeys[index]);
         }
         while (activeCount > 0) {
-            slots.readSlots(activeSlots, activeCount, loadedWords);
+            for (int rank = 0; rank < activeCount; rank++) {
+                loadedWords[rank] = slots.readOwnSlot(activeSlots[rank]);
+            }
             activeCount = advanceSearches(activeCount);
         }
         for (int index = 0; index < keyCount && root != EMPTY; index++) {
-            loadedWords[index] = getEntry(groupPointers[index]).prefetchKey();
+            loadedWords[index] = arena.prefetchOwnKey(getAddress(groupPointers[index]));
         }
     }
 
@@ -213,7 +217,7 @@ final class KeyTrie {
             slot = selectSlot(parent, key);
             closest = getPosition(parent) == position ? EMPTY : candidate;
         }
-        long pointer = slot == ROOT_SLOT ? root : slots.readSlot(slot);
+        long pointer = slot == ROOT_SLOT ? root : slots.readOwnSlot(slot);
         while (pointer != EMPTY) {
             if (closest == EMPTY) {
                 closest = findClosestLeaf(pointer, key);
@@ -221,7 +225,7 @@ final class KeyTrie {
             }
             while (isNode(pointer) && getPosition(pointer) < position) {
                 slot = selectSlot(pointer, key);
-                pointer = slots.readSlot(slot);
+                pointer = slots.readOwnSlot(slot);
             }
             if (position == NO_MISMATCH) {
                 writeSlot(slot, (pointer & ~ADDRESS_MASK) | arena.addEntry(mutation, getAddress(pointer)));
@@ -235,7 +239,7 @@ final class KeyTrie {
                 return;
             }
             slot = selectSlot(pointer, key);
-            pointer = slots.readSlot(slot);
+            pointer = slots.readOwnSlot(slot);
             closest = EMPTY;
         }
         writeSlot(slot, createLeaf(key, arena.addEntry(mutation, NO_ADDRESS)));
@@ -249,7 +253,7 @@ final class KeyTrie {
     /** Loads a node into the CPU cache, and ignores a leaf without a branch. The caller must store the result. */
     private long prefetchNode(long pointer) {
         int slot = getFirstSlot(pointer) & (int) (pointer >> (Long.SIZE - 1));
-        return slots.readSlot(slot) + slots.readSlot(slot + SLOT_COUNT - 1);
+        return slots.readOwnSlot(slot) + slots.readOwnSlot(slot + SLOT_COUNT - 1);
     }
 
     private void writeSlot(int slot, long pointer) {
