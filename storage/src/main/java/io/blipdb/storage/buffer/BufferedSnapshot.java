@@ -39,12 +39,12 @@ final class BufferedSnapshot implements StoreSnapshot {
         }
     }
 
-    /** See {@link LayerStack#countBufferedKeys}. */
-    long countBufferedKeys(SearchKey from, SearchKey to) {
+    /** See {@link LayerStack#estimateBufferedKeyCount}. */
+    long estimateBufferedKeyCount(SearchKey from, SearchKey to) {
         while (true) {
             LayerStack current = stack;
             try {
-                return current.countBufferedKeys(from, to);
+                return current.estimateBufferedKeyCount(from, to);
             } catch (IllegalStateException failure) {
                 checkLayerWasRemoved(current.layers().length, failure);
             }

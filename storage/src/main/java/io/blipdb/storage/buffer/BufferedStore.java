@@ -249,7 +249,7 @@ public final class BufferedStore implements Store {
                 }
                 sampleBytes += cursor.getKey().length + cursor.getValue().length;
             }
-            long bufferedCount = snapshot.countBufferedKeys(SearchKey.of(from), SearchKey.of(to));
+            long bufferedCount = snapshot.estimateBufferedKeyCount(SearchKey.of(from), SearchKey.of(to));
             long keyCount = Math.max(
                     EXACT_KEY_COUNT,
                     bufferedCount + backingStore.estimateSize(from, to).keyCount());

@@ -6,6 +6,7 @@ import io.blipdb.storage.Mutation;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 
 /**
@@ -83,7 +84,7 @@ final class KeyTrie {
     }
 
     long getSizeBytes() {
-        return slots.getSizeBytes();
+        return (long) slots.getSlotCount() * Long.BYTES;
     }
 
     long getRoot() {
@@ -129,6 +130,19 @@ final class KeyTrie {
 
     int getSymbol(long leaf, int position) {
         return selectSymbol(getEntry(leaf).getKeyByte(position >>> 2), position);
+    }
+
+    /** Extrapolates the keys of a range from {@code sampleCount} random slots. Each key is the leaf in one slot. */
+    long estimateKeyCount(byte[] from, byte[] to, int sampleCount) {
+        int slotCount = slots.getSlotCount();
+        long matchCount = new SplittableRandom(slotCount)
+                .ints(sampleCount, 0, slotCount)
+                .mapToLong(slots::readSlot)
+                .filter(pointer -> pointer != EMPTY && !isNode(pointer))
+                .mapToObj(this::getEntry)
+                .filter(entry -> entry.compareKey(from) >= 0 && entry.compareKey(to) < 0)
+                .count();
+        return matchCount * slotCount / sampleCount;
     }
 
     /** Visits the address of each key's latest entry, in key order. No write or closing may run concurrently. */

@@ -35,14 +35,11 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
         return layers.length > 1;
     }
 
-    /** Counts the buffered entries in a range, including tombstones and overwrites of older layers. */
-    long countBufferedKeys(SearchKey from, SearchKey to) {
+    /** Estimates the buffered entries in a range, including tombstones and overwrites of older layers. */
+    long estimateBufferedKeyCount(SearchKey from, SearchKey to) {
         long keyCount = 0;
         for (Layer layer : layers) {
-            var cursor = new TrieCursor(from.bytes(), to.bytes(), false);
-            while (layer.buffer().findNextAddress(cursor, layer.version()) != NO_ADDRESS) {
-                keyCount++;
-            }
+            keyCount += layer.buffer().estimateKeyCount(from.bytes(), to.bytes(), layer.version());
         }
         return keyCount;
     }

@@ -1,6 +1,7 @@
 package io.blipdb.storage.buffer;
 
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The words of a {@link KeyTrie}, in native memory. One thread writes, and others may read the slots that it has linked. */
 final class SlotArray {
@@ -9,24 +10,26 @@ final class SlotArray {
     private static final byte[] EMPTY_NODE = new byte[KeyTrie.SLOT_COUNT * Long.BYTES];
 
     private final ChunkTable chunks;
-    private int slotCount;
+
+    /** Of the slots that are initialized. */
+    private final AtomicInteger slotCount = new AtomicInteger();
 
     SlotArray(BufferMemory memory) {
         chunks = new ChunkTable(memory);
     }
 
-    long getSizeBytes() {
-        return (long) slotCount * Long.BYTES;
+    int getSlotCount() {
+        return slotCount.getAcquire();
     }
 
     /** Appends {@link KeyTrie#SLOT_COUNT} empty slots, and returns the first. */
     int addNode() {
-        int firstSlot = slotCount;
-        slotCount = Math.addExact(slotCount, KeyTrie.SLOT_COUNT);
+        int firstSlot = slotCount.getPlain();
         if (firstSlot % SLOTS_PER_CHUNK == 0) {
             chunks.addChunk(ChunkPool.CHUNK_BYTES);
         }
         chunks.getChunk(firstSlot >>> CHUNK_SHIFT).put(getOffset(firstSlot), EMPTY_NODE);
+        slotCount.setRelease(Math.addExact(firstSlot, KeyTrie.SLOT_COUNT));
         return firstSlot;
     }
 

@@ -19,6 +19,9 @@ final class WriteBuffer implements AutoCloseable {
     /** Bounds the time of {@link #listChanges}. */
     private static final int MAX_LISTED_BYTES = 256 << 10;
 
+    private static final int MAX_COUNTED_KEY_COUNT = 8192;
+    private static final int SAMPLED_SLOT_COUNT = 32_768;
+
     /** Hides the entries below {@code address}, and all older layers, in its range. */
     record RangeTombstone(Mutation.DeleteRange range, long address) {
         boolean containsKey(byte[] key) {
@@ -105,6 +108,17 @@ final class WriteBuffer implements AutoCloseable {
                 return address;
             }
         }
+    }
+
+    /** Counts the keys of a range at {@code version}, including tombstones, and estimates a large count. */
+    long estimateKeyCount(byte[] from, byte[] to, long version) {
+        var cursor = new TrieCursor(from, to, false);
+        for (int keyCount = 0; keyCount < MAX_COUNTED_KEY_COUNT; keyCount++) {
+            if (findNextAddress(cursor, version) == NO_ADDRESS) {
+                return keyCount;
+            }
+        }
+        return Math.max(MAX_COUNTED_KEY_COUNT, latestAddresses.estimateKeyCount(from, to, SAMPLED_SLOT_COUNT));
     }
 
     /** Follows a key's version chain from {@code latestAddress} to the first address below {@code version}. */

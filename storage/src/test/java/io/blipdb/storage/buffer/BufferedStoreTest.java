@@ -266,6 +266,14 @@ class BufferedStoreTest {
     }
 
     @Test
+    void sizeEstimateOfManyBufferedRowsIsNearTheirCount() {
+        writeRows(0, 200_000, 1);
+
+        assertThat(store.estimateSize(toByteArray(50_000), toByteArray(110_000)).keyCount())
+                .isBetween(57_000L, 63_000L);
+    }
+
+    @Test
     void preparedWriteBecomesVisibleAtOnceAndEarlierSnapshotsKeepTheirContents() {
         writeRows(0, 2, 10);
         PreparedWrite write = store.tryPrepareWrite();
