@@ -67,3 +67,9 @@ After 176,000 transactions, with one node paused and one killed, the three copie
 
 `GaleraMigrationTest` stopped writes for 1.3 s on the way in and 4.2 s on the way back, at 300 transactions a second and a load average of 70;
 at a load average of 30 it took 0.9 s and 0.2 s.
+
+## The heap of a backlog
+
+A round took the whole backlog and stopped counting it, so the apply thread queued a second one. The round also retained about 200 bytes for each written key, and its row images. The limit was therefore exceeded
+at least twofold, which `ChangeCaptureTest` shows. A round cannot end without a snapshot at that commit, so the apply thread now queues one after each 64th of the limit. Charging each commit its worst case instead would have
+left a backlog of 0.2 s at peak load.
