@@ -22,7 +22,6 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
     private final Channel channel;
     private final Consumer<Throwable> failureHandler;
     private final FrameListener listener;
-    private final Runnable flushTask = this::flushBatch;
     private final int[] announcedStreamIds = new int[MAX_ANNOUNCED_COUNT];
     private @Nullable ByteBuf batch;
 
@@ -40,9 +39,10 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         if (!channel.isOpen()) {
             return;
         }
+        PendingBatches pending = PendingBatches.getInstance();
         if (batch == null) {
             batch = channel.alloc().ioBuffer(INITIAL_BATCH_BYTES);
-            channel.eventLoop().execute(flushTask);
+            pending.addHandler(this, channel.eventLoop());
         }
         FrameCodec.writeFrame(batch, type, streamId, bodyWriter);
         if (batch.readableBytes() >= MAX_CHUNK_BYTES) {
@@ -50,6 +50,7 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
             channel.write(batch, channel.voidPromise());
             batch = channel.alloc().ioBuffer(INITIAL_BATCH_BYTES);
         }
+        pending.flushIfOverdue();
     }
 
     @Override
@@ -90,6 +91,7 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         boolean hasFrame = true;
         for (int announcedCount = 0; hasFrame && channel.isOpen(); announcedCount--) {
             if (announcedCount == 0) {
+                PendingBatches.getInstance().flushIfOverdue();
                 announcedCount = FrameCodec.peekStreamIds(input, announcedStreamIds);
                 listener.onFramesAnnounced(announcedStreamIds, announcedCount);
             }
@@ -97,7 +99,7 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         }
     }
 
-    private void flushBatch() {
+    void flushBatch() {
         ByteBuf bytes = batch;
         if (bytes != null) {
             batch = null;
