@@ -22,6 +22,7 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
     private final Channel channel;
     private final Consumer<Throwable> failureHandler;
     private final FrameListener listener;
+    private final Runnable flushTask = this::flushBatch;
     private final int[] announcedStreamIds = new int[MAX_ANNOUNCED_COUNT];
     private @Nullable ByteBuf batch;
 
@@ -39,10 +40,9 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         if (!channel.isOpen()) {
             return;
         }
-        PendingBatches pending = PendingBatches.getInstance();
         if (batch == null) {
             batch = channel.alloc().ioBuffer(INITIAL_BATCH_BYTES);
-            pending.addHandler(this, channel.eventLoop());
+            channel.eventLoop().execute(flushTask);
         }
         FrameCodec.writeFrame(batch, type, streamId, bodyWriter);
         if (batch.readableBytes() >= MAX_CHUNK_BYTES) {
@@ -50,7 +50,6 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
             channel.write(batch, channel.voidPromise());
             batch = channel.alloc().ioBuffer(INITIAL_BATCH_BYTES);
         }
-        pending.flushIfOverdue();
     }
 
     @Override
@@ -91,7 +90,6 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         boolean hasFrame = true;
         for (int announcedCount = 0; hasFrame && channel.isOpen(); announcedCount--) {
             if (announcedCount == 0) {
-                PendingBatches.getInstance().flushIfOverdue();
                 announcedCount = FrameCodec.peekStreamIds(input, announcedStreamIds);
                 listener.onFramesAnnounced(announcedStreamIds, announcedCount);
             }
@@ -99,7 +97,7 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         }
     }
 
-    void flushBatch() {
+    private void flushBatch() {
         ByteBuf bytes = batch;
         if (bytes != null) {
             batch = null;
