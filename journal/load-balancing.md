@@ -65,6 +65,9 @@ In the model nothing beat the existing rule by more than its noise, apart from a
 | Fixed: nothing for the starved hosts | 99 to 109 | 882 to 1,156 | 3,201 to 3,326 | 1,000 |
 | Fixed: half a share for them | 134 to 143 | 197 to 271 | 652 to 1,589 | 1,500 |
 
+On the machines, in a closed loop, three rules took turns every 12 s. The first row had 29,900 to 33,500 transactions a second and a p99 of 415 to 466 ms, the fourth 26,800 to 32,200 and 404 to 475,
+and the fifth 29,300 to 32,600 and 352 to 486 with twice the moves. The rule is therefore unchanged.
+
 The queue's wait misleads, since it sends load from a saturated healthy node to the starved ones, which every quorum then waits for. That is also what limits a healthy node with idle cores
 when a zone is down: its rate is its connections over a latency that the starved nodes set.
 
@@ -74,5 +77,10 @@ when a zone is down: its rate is its connections over a latency that the starved
 |---|---|
 | A balancing move goes to a channel that lacks sessions | A third of the moves in the profile had drawn the channel that they came from. In the model the count of moves stayed, as each now has an effect, and so did the p99. |
 | Dormant sessions leave a failing channel over a second, and share fences | A stall of 100 ms moves less than a fifth of them. No gain when the sequencer fails, since then no connection is dormant. |
-| Cheaper moves: caches that maintain themselves on the event loop, one decoding of equal settings, a copy of the variables | They were 24, 22 and 10% of a move. |
+| Cheaper moves: caches that maintain themselves on the event loop, one decoding of equal settings, a copy of the variables | They were 24, 22 and 10% of a move. Together they took it from about 230 to 100 µs, in profiles of the full-size runs on different machines. |
 | [The router answers `BEGIN`](early-begin.md) | One of a write's 6.5 round trips |
+
+## What stands in the way
+
+At 24,000 transactions a second the write p50 is 139 ms over a run with six blips. When the zone with the sequencer was cut, the three other nodes made 21,000 a second, one of them with three cores stolen, and the backlog
+reached 3 s. No choice of nodes adds that capacity. Without a fault a statement's round trip is 6 to 9 ms and a barrier 10 to 15, nearly all of it threads that wait for a core.
