@@ -37,6 +37,7 @@ Of 80,000 samples, 47% fell on 359 instructions, mostly after a load or in the k
 | The same, with prefetches that the compiler cannot remove | 175, 220, 183, 135 | 162, 186, 160, 118 |
 | The last build at 1,000 transactions a second, with the kernel's time | 355, 353, 353 | 363, 350, 336 |
 | A batch's statistics at its end, and a direct comparison of locks' keys | Not timed. They were 1.8% of the profile. | |
+| Direct connections, which have no batches (`--direct`): no gain | 193, 185, 180, 159, 147, 154 | 196, 198, 186, 155, 152, 149 |
 
 **A batch** has one snapshot for up to 32 queries, and reads an `IdleSession`, a summary that the previous request left. The plans, operators and encoders are the ordinary ones, so there is no second
 executor. Its context throws for anything that needs the session, and the session then executes the query. The guess was a gain of 17%, the share of a read outside the store. But most of that share was
@@ -70,7 +71,7 @@ Not built: prepared statements in batches, whose plans and parameter types are i
 
 Removing the whole of any row would gain less than a fifth. [The collector's barriers and the trap limits](jvm-settings.md) cost 20% and 10% across all of them.
 
-**A loop that sleeps often costs two to four times as much as a saturated one**, probably because it finds its code out of the caches after each wake-up. Two nodes ran at the same time, at 1,200 transactions a second each, on
+**Three loops cost 1.8 times as much as one at the same load**, probably because a loop that sleeps often finds its code out of the caches after each wake-up. Two nodes ran at the same time, at 1,200 transactions a second each, on
 four cores of an overloaded machine:
 
 | µs with the kernel's time | One node | The other, with three unpinned loops |
