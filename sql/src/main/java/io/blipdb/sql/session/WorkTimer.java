@@ -47,8 +47,8 @@ final class WorkTimer {
         }
         long cpuNanos = cpuClock.read() - startCpuNanos;
         startCpuNanos += cpuNanos;
-        // A virtual thread that has changed its carrier reads another clock. The two clocks are not read at once.
-        boolean isValid = wasSlow && cpuNanos < 2 * elapsedNanos;
-        return isValid ? Math.max(0, cpuNanos / NANOS_PER_WEIGHT - countedWeight) : 0;
+        // Reads from the disk must stay concurrent. A virtual thread that has changed its carrier reads another clock.
+        boolean isCpuBound = wasSlow && cpuNanos > elapsedNanos / 2 && cpuNanos < 2 * elapsedNanos;
+        return isCpuBound ? Math.max(0, cpuNanos / NANOS_PER_WEIGHT - countedWeight) : 0;
     }
 }

@@ -44,7 +44,7 @@ class ExecutionControlTest {
         var control = new ExecutionControl(workers);
         control.startPhase(false);
 
-        assertThatThrownBy(() -> executeExpensiveRows(control, 100)).isInstanceOf(WouldBlockException.class);
+        assertThatThrownBy(() -> executeExpensiveRows(control, 3000)).isInstanceOf(WouldBlockException.class);
     }
 
     @Test
@@ -54,8 +54,14 @@ class ExecutionControlTest {
         control.startPhase(true);
         control.admitExecution(history, true);
 
-        executeExpensiveRows(control, 500);
-        control.recordCompletion();
+        history.recordCompletion(false, true);
+
+        // Intervals in which the thread is preempted do not count, so the number of rows depends on the machine.
+        for (int count = 0; count < 10_000 && history.isWithinShortBudget(); count++) {
+            executeExpensiveRows(control, 1);
+            control.recordCompletion();
+        }
+        executeExpensiveRows(control, 100);
 
         assertThat(history.isWithinShortBudget()).isFalse();
         assertThat(control.isLongRunning()).isFalse();
@@ -66,7 +72,7 @@ class ExecutionControlTest {
         workers.setCpuClock(new Ticker() {
             @Override
             public long read() {
-                return 0;
+                return PlatformThreads.CPU_CLOCK.read() / 4;
             }
         });
         var control = new ExecutionControl(workers);
