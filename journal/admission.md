@@ -56,6 +56,52 @@ final code had 34 and 3.2. So the target of 3 is missed at a node's first burst 
 
 Most of the 1,000 readers were also closed: each left a window of 256 KiB in a router that allows 85 MiB. The router now withholds three quarters of the credit once an eighth of its memory is in use.
 
+## Sharing a core
+
+The first burst stayed slow although slots bounded it. Run-queue times showed why: with one slot, 2.4 carriers were runnable, since each handoff wakes another, and the kernel gave the event loop
+a fifth of its core. And a statement counted as blocked while a platform thread planned it, so after 100 ms it lost its slot: five threads of each node were planning at once.
+
+Three one-core nodes at 450 transactions a second, baselines of 20 to 33 ms. The priorities were set from outside, and switched within one run.
+
+| | Slow readers | Lookups | Reports |
+|---|--:|--:|--:|
+| Before, first burst | 29 | 3.6, 61 | 1.2 |
+| Before, later bursts | 18, 4.0 | 1.5 | |
+| Workers under `SCHED_IDLE` | 1.4 | | |
+| Workers and compilers under `SCHED_IDLE` | 1.4, 2.6 | 1.4 | |
+| Workers and compilers at nice 10 | 0.9, 1.0 | | |
+| `sched_yield` at each turn, and a slot that lasts while planning; first and second burst | 1.2, 1.2 | 1.7 | 1.5 |
+
+The last row's two changes affect one column each. The yield was chosen over a priority, which would need a scheduler of its own for virtual threads, a JDK internal. Threads that a
+carrier starts would inherit the priority, and a starved carrier could hold a monitor or delay a safepoint. A yield happens between rows, and in native code.
+It costs up to a time slice, so turns share one for 0.4 ms, or a burst of statements that only look up a fresh plan would pay one each.
+
+## Floods below the budget
+
+A budget for each statement does not bound their sum. One two-core node had the on-sale at 800 a second, with a baseline of 13 to 14 ms, and 200 direct clients in a closed loop for 6 s. One run each:
+
+| The clients send | Before | After | Their rate, before and after | Change |
+|---|--:|--:|---|---|
+| Sums of 3,000 rows | 326 | 4.7 | 2,160, 2,116 | A queue for slow plans |
+| Results of 1,500 rows | 288 | 4.1 | 3,418, 3,130 | The same |
+| Joins that each have a new shape | 443 | 16 | 721, 204 | A slot for all planning on workers |
+| `information_schema.columns` | 319 | 1.8 | 1,215, 408 | A slot before a listing |
+| `SHOW GLOBAL STATUS`, 0.1 ms each | 30 | 26 | 19,129, 14,254 | None: it is an ordinary overload |
+| `INSERT`s of 400 rows | | 7.0 | 600 | |
+
+Moving slow plans to workers was rejected on paper. A busy node has one slot, so a mix with 30% of such statements would lose a quarter of its rate. The loop's own queue leaves no time unused.
+
+Twenty clients whose query applied a regular expression to 900 rows held the loops for 0.4 s at a time, and for 138 s in all. Counting the work of each function would miss the next one, and long
+conditions, so `WorkTimer` charges CPU time. The ratio was then 3.9 on one-core nodes, all from the first second. Time affects only where and when a statement runs, and not the retries that it gets.
+
+## Other cases
+
+Ratios on the three one-core nodes, one run each, with no election: `INSERT ... SELECT` of 400,000 rows 1.4, updating their keys 1.1, deleting them 1.0, adding an index 1.1, nine rows of 16 MB 2.2,
+reading those 1.0, and 200 DDL statements 2.7. After a node was killed and restarted under load, the p99 of the next minute was 25 ms against 23, with no failover. It had 2% of the sessions by then.
+
+9,500 logins at once on a two-core node took 1.5 to 4.1 s, and the worst second's p99 was 50 to 102 ms against 19. Closing them all cost 47 to 50 ms through another router, and **205 to 238 ms** on direct
+connections: a loop closes all ready sockets before its next poll.
+
 ## What remains
 
 Saturated nodes still cause failovers, which cost a replay each: about 1,600 in 110 s among 4,500 connections on five two-core nodes, and 8,500 on three cold one-core nodes. An event loop

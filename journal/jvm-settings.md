@@ -195,3 +195,22 @@ still had 30% of it after a minute of load.
 
 The cache is worth about 15% of a node's first minute, during which routers give it little load anyway. JDK 25 stores profiles but no code, and the cache is valid only for one set of jars, so each build would
 need a cluster under load for minutes. It was not adopted. A training run with blips, which might make the trap limits unnecessary, was not tried.
+
+## What stands in the way
+
+Three one-core nodes of one cluster took 400 transactions a second each, and the options moved to another node for the second run. The figure is the event loop's user time in 40 s.
+
+| Options | Seconds |
+|---|---|
+| The launcher's | 6.01, 6.56 |
+| Compact headers and `UseTransparentHugePages` | 6.26, 5.92 |
+| `TypeProfileMajorReceiverPercent=50` | 6.12, 6.51 |
+
+Neither wins twice. The other ideas end on paper:
+
+- **A young generation within the cache.** A node allocates hundreds of MB a second, so one of 2 MiB would need hundreds of collections a second, and each of ZGC's takes tens of milliseconds.
+- **Traps after a warm-up with blips.** A node that restarts under load never warms up, and rolling restarts make that the usual case.
+- **Only the harmless traps.** The limit covers all reasons, and the only other switch for pruning branches is `-Xcomp`'s. The intrinsics that it disables are about 3% of the samples of the loops and serial threads at full size
+  (`checkIndex`, `copyOf`, `countPositives`). The launcher's trick for lambdas would leave their callers interpreted in first-tier code.
+
+So the barriers and the trap limits remain the price of short pauses and a cheap first blip. Options have nothing left; less allocation and fewer objects on the heap reduce both.

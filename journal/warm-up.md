@@ -66,3 +66,16 @@ Cheaper [collections](tail-latency.md#what-a-collection-costs) did not shorten t
 
 A node that is cut off completes nothing, so it looked idle and resumed its warm-up just before its backlog arrived. `ActivityCounter` now counts an
 unreachable member of the view, a waiting reason and an undelivered broadcast as activity.
+
+## Through a router
+
+Without traps, code is never compiled again, so the guess was that a warm-up on direct connections leaves routed sessions slower for good. Two single nodes ran side by side, on one core each, at 1,100 routed transactions a second.
+
+| Pair | Warm-up | Its duration | Compiler in the first 20 s | p99 of the first four intervals of 2 s, ms | Loops' user time later, µs a transaction |
+|---|---|--:|--:|---|--:|
+| 1 | None | | 4.6 s | 3,672, 3,938, 4,012, 4,353 | 334 |
+| 1 | Direct | 35 s | 5.3 s | 706, 438, 43, 33 | 355 |
+| 2 | Direct | 30 s | 5.1 s | 428, 111, 210, 151 | 313 |
+| 2 | Three quarters through a router | 41 s | 3.6 s | 316, 162, 39, 41 | 321 |
+
+The guess was wrong, and the first seconds gain little. The commit "Warm up through a router" has it, and the next one removes it.
