@@ -196,6 +196,12 @@ still had 30% of it after a minute of load.
 The cache is worth about 15% of a node's first minute, during which routers give it little load anyway. JDK 25 stores profiles but no code, and the cache is valid only for one set of jars, so each build would
 need a cluster under load for minutes. It was not adopted. A training run with blips, which might make the trap limits unnecessary, was not tried.
 
+## A load after a quiet time
+
+ZGC frees the pages that it has not used for five minutes. The soft limit stayed high and the prefaulter took them for allocated, so the next load touched small pages itself. With a delay of 10 s,
+24 s of load after 30 to 40 idle ones took 127,000 and 115,000 page faults. `-XX:-ZUncommit` gave 1,800, but would keep the peak of one large transaction for good. The prefaulter now allocates the freed pages again,
+up to the heap's target: 2,500 faults. The CPU time was equal on this VM, whose host had kept the pages.
+
 ## What stands in the way
 
 Three one-core nodes of one cluster took 400 transactions a second each, and the options moved to another node for the second run. The figure is the event loop's user time in 40 s.

@@ -32,6 +32,7 @@ public final class HeapSizer {
     private final HeapPrefaulter prefaulter = HeapPrefaulter.start();
     private final Stopwatch sinceCollection = Stopwatch.createStarted();
     private long limitBytes = INITIAL_BYTES;
+    private long peakCommittedBytes;
     private long targetBytes = Runtime.getRuntime().maxMemory();
 
     private HeapSizer() {}
@@ -63,7 +64,8 @@ public final class HeapSizer {
         limitBytes = Math.min(targetBytes, limitBytes);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
-        long committedBytes = Runtime.getRuntime().totalMemory();
-        prefaulter.setGoalBytes(Math.min(targetBytes, committedBytes + Math.min(committedBytes, MAX_PREFAULT_BYTES)));
+        peakCommittedBytes = Math.max(peakCommittedBytes, Runtime.getRuntime().totalMemory());
+        prefaulter.setGoalBytes(
+                Math.min(targetBytes, peakCommittedBytes + Math.min(peakCommittedBytes, MAX_PREFAULT_BYTES)));
     }
 }
