@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.PlatformThreads;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.Credential;

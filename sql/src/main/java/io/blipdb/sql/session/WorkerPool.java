@@ -6,6 +6,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.replication.PlatformThreads;
 import io.blipdb.sql.session.plan.WorkHistory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.replication.PlatformThreads;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;

@@ -1,4 +1,4 @@
-package io.blipdb.sql.session;
+package io.blipdb.replication;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -13,8 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.concurrent.TimeUnit;
 
 /** Operations on the current thread of the operating system, which the JDK does not offer to a virtual thread. */
-final class PlatformThreads {
-    static final Ticker CPU_CLOCK = new Ticker() {
+public final class PlatformThreads {
+    public static final Ticker CPU_CLOCK = new Ticker() {
         @Override
         public long read() {
             try (Arena arena = Arena.ofConfined()) {
@@ -36,7 +36,7 @@ final class PlatformThreads {
      * Lets the threads that wait for the caller's core run first. Unlike a low priority, this needs no privilege to undo, and
      * never delays a thread that holds a monitor.
      */
-    static void yieldCore() {
+    public static void yieldCore() {
         call(SCHED_YIELD);
     }
 
