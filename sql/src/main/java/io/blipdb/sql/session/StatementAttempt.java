@@ -24,6 +24,7 @@ import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.program.CallResult;
 import io.blipdb.sql.session.record.ResponseDigest;
 import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.session.state.Diagnostics;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -198,6 +199,12 @@ final class StatementAttempt implements ResultSink {
     CompletableFuture<@Nullable CommitTag> prepareAutocommit() {
         long previousRowCount = state.getRowCount();
         state.setRowCount(getRowCount());
+        SqlException callError = findCallError();
+        Diagnostics.Contents warnings =
+                callError == null ? null : state.getDiagnostics().copyContents();
+        if (callError != null) {
+            state.getDiagnostics().addError(callError);
+        }
         try {
             PendingCommit commit = new PendingCommit(
                             request.getPlan().hasResultSet() ? Response.RESULT_SET : Response.UPDATE,
@@ -210,6 +217,9 @@ final class StatementAttempt implements ResultSink {
         } finally {
             // If the commit fails, the next execution may read ROW_COUNT().
             state.setRowCount(previousRowCount);
+            if (callError != null) {
+                state.getDiagnostics().restoreContents(warnings);
+            }
         }
     }
 

@@ -76,12 +76,11 @@ public final class Diagnostics {
     }
 
     /** Returns null if there are no diagnostics. */
-    @Nullable
-    Contents copyContents() {
+    public @Nullable Contents copyContents() {
         return totalCount == 0 ? null : new Contents(getEntries(), totalCount, errorCount);
     }
 
-    void restoreContents(@Nullable Contents contents) {
+    public void restoreContents(@Nullable Contents contents) {
         clear();
         if (contents != null) {
             entries.addAll(contents.entries());
