@@ -26,5 +26,7 @@ public enum Channel {
     /** Small requests and reports that a member has applied a seqno, from cluster version 5. */
     APPLY_CONFIRMATIONS,
     /** Requests for the sessions and statement digests of a node, and the replies, from cluster version 5. */
-    ACTIVITY
+    ACTIVITY,
+/** The uncommitted values that a chain of statements passes to the next one, from cluster version 5. */
+CHAINS
 }

@@ -18,7 +18,11 @@ public record ChainHeader(List<ExpectedValue> expectedValues, boolean keepsLocks
     public static final ChainHeader NONE = new ChainHeader(List.of(), false);
 
     /** {@code value} is null for an absent key. */
-    public record ExpectedValue(byte[] key, byte @Nullable [] value) {}
+    public record ExpectedValue(byte[] key, byte @Nullable [] value) {
+public static ExpectedValue readFrom(BinaryReader reader) { return new ExpectedValue(reader.readArray(), reader.readByte() == 0 ? null : reader.readArray()); }
+
+public void writeTo(BinaryWriter writer) { writer.writeArray(key).writeByte(value == null ? 0 : 1); if (value != null) { writer.writeArray(value); } }
+}
 
     /** Returns whether an expected value stands in for the certification of {@code access}. */
     public boolean coversAccess(Access access) {
@@ -46,22 +50,14 @@ public record ChainHeader(List<ExpectedValue> expectedValues, boolean keepsLocks
         return null;
     }
 
-    byte[] encode() {
-        var writer = new BinaryWriter(0);
-        writer.writeByte(keepsLocks ? 1 : 0).writeList(expectedValues, expected -> {
-            writer.writeArray(expected.key()).writeByte(expected.value() == null ? 0 : 1);
-            if (expected.value() != null) {
-                writer.writeArray(expected.value());
-            }
-        });
+    byte[] encode() { var writer = new BinaryWriter(0); writer.writeByte(keepsLocks ? 1 : 0).writeList(expectedValues, expected -> expected.writeTo(writer));
         return writer.toByteArray();
     }
 
     static ChainHeader readFrom(BinaryReader reader) {
         boolean keepsLocks = reader.readByte() != 0;
         return new ChainHeader(
-                reader.readList(() ->
-                        new ExpectedValue(reader.readArray(), reader.readByte() == 0 ? null : reader.readArray())),
+                reader.readList(() -> ExpectedValue.readFrom(reader)),
                 keepsLocks);
     }
 }

@@ -36,7 +36,10 @@ final class Chain {
     @Nullable
     ChainMember activeMember;
 
-    long grantNanos;
+    /** Whether it has started on the values of the preceding chain, before its grant. */
+boolean startsEarly;
+
+long startNanos;
     long activationNanos;
     int activationCount;
 
@@ -45,7 +48,9 @@ final class Chain {
         this.owner = owner;
     }
 
-    void addWaiter(ChainMember member) {
+    void addValues(List<ExpectedValue> values) { values.forEach(value -> pendingValues.put(new RowKey(value.key()), value)); }
+
+void addWaiter(ChainMember member) {
         member.chain = this;
         waitersByExecutor
                 .computeIfAbsent(member.waiter.executor(), _ -> new ArrayDeque<>())

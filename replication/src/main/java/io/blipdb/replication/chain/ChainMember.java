@@ -1,5 +1,6 @@
 package io.blipdb.replication.chain;
 
+import io.blipdb.replication.lock.Lock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -54,8 +55,13 @@ public final class ChainMember {
 
     /** Returns whether the chain has locked {@code key}, or an earlier member has written it. */
     public boolean isChainedKey(byte[] key) {
-        return findValue(key) != null || getChain().locks.stream().anyMatch(lock -> Arrays.equals(lock.key(), key));
-    }
+        return findValue(key) != null || isLockedKey(key); }
+
+/** Returns whether the chain holds {@code key}, or is about to. */
+public boolean isLockedKey(byte[] key) {
+for (Lock lock : getChain().locks) { if (Arrays.equals(lock.key(), key)) { return true; } }
+return false;
+}
 
     /** Returns what the earlier members leave in {@code key}, or null if they have not used it. */
     public @Nullable ExpectedValue findValue(byte[] key) {
@@ -85,18 +91,16 @@ public final class ChainMember {
         return new ChainHeader(List.copyOf(usedValues.values()), keepsLocks);
     }
 
-    /** Follows that broadcast, and lets the next member execute on the statement's {@code results}. */
+    /** Follows that broadcast, and lets the next member, or the next chain, execute on the statement's {@code results}. */
     public void passOn(List<ExpectedValue> results) {
         if (keepsLocks) {
-            results.forEach(result -> getChain().pendingValues.put(new RowKey(result.key()), result));
-            leaveChain();
-        }
+            getChain().addValues(results); leaveChain(); } else { chains.sendHandoff(getChain(), results); }
     }
 
     /** Follows the outcome of the writeset that {@link #passOn} has followed. */
     public void endCommit(boolean isCommitted) {
         if (!isCommitted || !keepsLocks) {
-            chains.endChain(getChain());
+            chains.endChain(getChain(), isCommitted);
         }
     }
 

@@ -1,5 +1,12 @@
 package io.blipdb.replication.chain;
 
+import com.google.common.collect.Iterables;
+import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
+import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.lock.LockTableReader;
+import io.blipdb.group.Channel;
+import io.blipdb.group.Group;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -33,7 +40,10 @@ public final class StatementChains {
     /** The other members go on without one that is active for this long. */
     private static final long MEMBER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** What has to happen outside the monitor. */
+    /** A failure spreads along early starts, so a node that has seen one awaits its grants for this long. */
+private static final long EARLY_START_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+/** What has to happen outside the monitor. */
     private final class Effects implements AutoCloseable {
         private final CompletionBatch completions = new CompletionBatch();
         private final List<Chain> startedChains = new ArrayList<>(0);
@@ -47,7 +57,8 @@ public final class StatementChains {
         }
     }
 
-    private final LockManager lockManager;
+    private final Group group;
+private final LockManager lockManager;
     private final ContentionTracker contention;
     private final LongSupplier transactionIds;
     private final Ticker ticker;
@@ -55,12 +66,15 @@ public final class StatementChains {
     /** The chains that accept members, by their locks. */
     private final Map<List<Lock>, Chain> openChains = new LinkedHashMap<>();
 
-    public StatementChains(
-            LockManager lockManager, ContentionTracker contention, LongSupplier transactionIds, Ticker ticker) {
+private long lastFailureNanos;
+
+    public StatementChains(Group group, LockManager lockManager, ContentionTracker contention, LongSupplier transactionIds, Ticker ticker) {
         this.lockManager = lockManager;
         this.contention = contention;
         this.transactionIds = transactionIds;
         this.ticker = ticker;
+this.group = group;
+lastFailureNanos = ticker.read() - EARLY_START_BACKOFF_NANOS;
     }
 
     /** Queues a statement that needs the keys {@code locks}, which are in key order. */
@@ -80,7 +94,32 @@ public final class StatementChains {
         return member;
     }
 
-    public void onTick() {
+    /** Starts a chain on the results of the one before it, whose last writeset releases the locks ahead of this one's first. */
+public void handleHandoff(byte[] payload) {
+ var reader = new BinaryReader(payload);
+ long transactionId = reader.readLong();
+ List<ExpectedValue> values = reader.readList(() -> ExpectedValue.readFrom(reader));
+ try (var effects = new Effects()) { synchronized (this) {
+   Chain chain = Iterables.find(openChains.values(), open -> open.owner.getId() == transactionId, null);
+   if (chain != null && chain.activationCount == 0 && ticker.read() - lastFailureNanos >= EARLY_START_BACKOFF_NANOS) {
+     chain.startsEarly = true;
+     chain.addValues(values);
+     activateNextMember(chain, effects);
+   }
+ } }
+}
+
+/** Follows the broadcast of the last writeset of {@code chain}, which has {@code results}. The message is only a hint. */
+void sendHandoff(Chain chain, List<ExpectedValue> results) {
+ LockTableReader.Successor successor = lockManager.getTable().findSuccessor(chain.owner, chain.locks.getFirst());
+ if (successor != null) {
+   var writer = new BinaryWriter(0);
+   writer.writeLong(successor.transactionId()).writeList(results, result -> result.writeTo(writer));
+   group.send(successor.memberId(), Channel.CHAINS, writer.toByteArray());
+ }
+}
+
+public void onTick() {
         long nowNanos = ticker.read();
         try (var effects = new Effects()) {
             synchronized (this) {
@@ -131,9 +170,7 @@ public final class StatementChains {
     }
 
     /** Follows the outcome of the last writeset, or the failure of any, which would fail those after it too. */
-    void endChain(Chain chain) {
-        try (var effects = new Effects()) {
-            synchronized (this) {
+    void endChain(Chain chain, boolean isCommitted) { try (var effects = new Effects()) { synchronized (this) { if (!isCommitted && chain.startsEarly) { lastFailureNanos = ticker.read(); }
                 endChain(chain, effects);
             }
         }
@@ -161,8 +198,8 @@ public final class StatementChains {
     private void handleAnswer(Chain chain, boolean isGranted) {
         try (var effects = new Effects()) {
             synchronized (this) {
-                if (isGranted && isOpen(chain)) {
-                    chain.grantNanos = ticker.read();
+                if (chain.startsEarly) { return; }
+if (isGranted && isOpen(chain)) {
                     activateNextMember(chain, effects);
                 } else {
                     chain.removeWaiters(_ -> true)
@@ -180,14 +217,13 @@ public final class StatementChains {
             endChain(chain, effects);
             return;
         }
-        chain.activationCount++;
-        chain.activationNanos = ticker.read();
+        chain.activationNanos = ticker.read(); if (chain.activationCount++ == 0) { chain.startNanos = chain.activationNanos; }
         next.isActivated = true;
         effects.completions.addCompletion(next.waiter, null);
     }
 
     private boolean isExhausted(Chain chain) {
-        return chain.activationCount >= MAX_MEMBER_COUNT || ticker.read() - chain.grantNanos > MAX_DURATION_NANOS;
+        return chain.activationCount >= MAX_MEMBER_COUNT || ticker.read() - chain.startNanos > MAX_DURATION_NANOS;
     }
 
     private boolean isOpen(Chain chain) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the questions that this node's transactions have for its copy of the lock table. Thread-safe. */
 public final class LockTableReader {
+/** A transaction in a queue. */
+public record Successor(int memberId, long transactionId) {}
     private final SharedLockTable table;
 
     LockTableReader(SharedLockTable table) {
@@ -39,7 +41,16 @@ public final class LockTableReader {
         return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && isGranted(owner.id, lock);
     }
 
-    boolean areHeld(LockOwner owner, List<Lock> locks) {
+    /** Returns the transaction that will probably get {@code lock} after {@code owner}, which holds or awaits it, or null. */
+public @Nullable Successor findSuccessor(LockOwner owner, Lock lock) {
+ return readTable(current -> {
+   LockHolder holder = current.findHolder(owner.id);
+   QueuedRequest next = holder == null ? null : current.getRules().queues().findConflict(lock, holder.queuedRequest);
+   return next == null ? null : new Successor(next.holder.memberId, next.holder.transactionId);
+ });
+}
+
+boolean areHeld(LockOwner owner, List<Lock> locks) {
         for (int index = 0; index < locks.size(); index++) {
             if (!isHeld(owner, locks.get(index))) {
                 return false;

@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -62,7 +63,13 @@ final class WaitQueues {
         });
     }
 
-    /** Returns whether {@code request} waits behind another request. */
+    /** Returns the first request that conflicts with {@code probe}, behind {@code start} if that is not null. */
+@Nullable QueuedRequest findConflict(Lock probe, @Nullable QueuedRequest start) {
+ List<QueuedRequest> found = new ArrayList<>(1);
+ return hasConflict(probe, start, (request, _) -> found.add(request)) ? found.getFirst() : null;
+}
+
+/** Returns whether {@code request} waits behind another request. */
     boolean hasPredecessor(QueuedRequest request) {
         if (request.passesWaiters) {
             return false;

@@ -131,7 +131,7 @@ public final class ReplicaCore {
                 validator,
                 new Committer(group, appliedState, validator, options.windowCapacityBytes(), workers, counters, ticker),
                 locks,
-                new StatementChains(locks, contention, uniqueIds, ticker),
+                new StatementChains(group, locks, contention, uniqueIds, ticker),
                 contention,
                 new UpdatePredictor(),
                 evaluator,
@@ -313,7 +313,9 @@ public final class ReplicaCore {
                 case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleHeartbeat, senderId, payload);
                 case FULL_COPY, FULL_COPY_CHUNKS ->
                     dispatchMessage(transferExecutor, fullCopies::handleMessage, senderId, payload);
-                case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
+                // The next statement waits for it, so it takes no detour through another thread.
+case CHAINS -> dispatchMessage(Runnable::run, (_, values) -> services.chains().handleHandoff(values), senderId, payload);
+case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case ACTIVITY -> dispatchMessage(controlExecutor, activityMessenger::handleMessage, senderId, payload);
                 case ARCHIVE -> dispatchMessage(controlExecutor, archiveMessenger::handleMessage, senderId, payload);

@@ -179,9 +179,7 @@ final class ChainedStatement {
                 && services.locks()
                         .tryLockImplicitly(
                                 owner,
-                                concat(pending.readKeys, pending.writtenKeys),
-                                concat(pending.writtenEntries, pending.references),
-                                false)
+                                omitChainLocks(concat(pending.readKeys, pending.writtenKeys), active), omitChainLocks(concat(pending.writtenEntries, pending.references), active), false)
                 && (gaps.isEmpty()
                         || services.locks()
                                 .getTable()
@@ -189,7 +187,9 @@ final class ChainedStatement {
                                 .isEmpty());
     }
 
-    /** The result of a delta is not known before its commit. Keys that were written or locked without a read conflict with earlier members too. */
+    private static List<Lock> omitChainLocks(List<Lock> locks, ChainMember active) { return locks.stream().filter(lock -> !active.isLockedKey(lock.key())).toList(); }
+
+/** The result of a delta is not known before its commit. Keys that were written or locked without a read conflict with earlier members too. */
     private List<ExpectedValue> listResults(ChainMember active) {
         TransactionTable table = data.getTable();
         List<ExpectedValue> values = new ArrayList<>();
