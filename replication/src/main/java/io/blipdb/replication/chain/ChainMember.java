@@ -23,6 +23,7 @@ public final class ChainMember {
     private final long timeoutNanos;
     private final Map<RowKey, ExpectedValue> usedValues = new LinkedHashMap<>();
     private boolean keepsLocks;
+private volatile boolean hasFailed;
 
     final Waiter waiter;
 
@@ -94,12 +95,13 @@ return false;
     /** Follows that broadcast, and lets the next member, or the next chain, execute on the statement's {@code results}. */
     public void passOn(List<ExpectedValue> results) {
         if (keepsLocks) {
-            getChain().addValues(results); leaveChain(); } else { chains.sendHandoff(getChain(), results); }
+            getChain().addValues(results); leaveChain(); } else if (!hasFailed) { chains.sendHandoff(getChain(), results); }
     }
 
     /** Follows the outcome of the writeset that {@link #passOn} has followed. */
     public void endCommit(boolean isCommitted) {
-        if (!isCommitted || !keepsLocks) {
+        hasFailed = !isCommitted;
+if (hasFailed || !keepsLocks) {
             chains.endChain(getChain(), isCommitted);
         }
     }

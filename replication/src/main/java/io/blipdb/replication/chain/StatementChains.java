@@ -97,6 +97,8 @@ lastFailureNanos = ticker.read() - EARLY_START_BACKOFF_NANOS;
     /** Starts a chain on the results of the one before it, whose last writeset releases the locks ahead of this one's first. */
 public void handleHandoff(byte[] payload) {
  var reader = new BinaryReader(payload);
+int memberId = reader.readVarintAsInt();
+if (memberId != group.getLocalMemberId()) { group.send(memberId, Channel.CHAINS, payload); return; }
  long transactionId = reader.readLong();
  List<ExpectedValue> values = reader.readList(() -> ExpectedValue.readFrom(reader));
  try (var effects = new Effects()) { synchronized (this) {
@@ -109,13 +111,14 @@ public void handleHandoff(byte[] payload) {
  } }
 }
 
-/** Follows the broadcast of the last writeset of {@code chain}, which has {@code results}. The message is only a hint. */
+/** Follows the broadcast of the last writeset of {@code chain}, which has {@code results}. The message is only a hint. It takes the way of that writeset through the sequencer, or a busy one could order the successor's first. */
 void sendHandoff(Chain chain, List<ExpectedValue> results) {
- LockTableReader.Successor successor = lockManager.getTable().findSuccessor(chain.owner, chain.locks.getFirst());
- if (successor != null) {
+ LockTableReader.Successor successor = lockManager.getTable().findSuccessor(chain.owner, chain.locks.getFirst()).orElse(null);
+ int sequencerId = group.getStatus().sequencerId();
+if (successor != null && sequencerId >= 0) {
    var writer = new BinaryWriter(0);
-   writer.writeLong(successor.transactionId()).writeList(results, result -> result.writeTo(writer));
-   group.send(successor.memberId(), Channel.CHAINS, writer.toByteArray());
+   writer.writeVarint(successor.memberId()).writeLong(successor.transactionId()).writeList(results, result -> result.writeTo(writer));
+   group.send(sequencerId, Channel.CHAINS, writer.toByteArray());
  }
 }
 

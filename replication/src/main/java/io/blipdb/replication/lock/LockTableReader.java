@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -41,12 +42,12 @@ public record Successor(int memberId, long transactionId) {}
         return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && isGranted(owner.id, lock);
     }
 
-    /** Returns the transaction that will probably get {@code lock} after {@code owner}, which holds or awaits it, or null. */
-public @Nullable Successor findSuccessor(LockOwner owner, Lock lock) {
+    /** Returns the transaction that will probably get {@code lock} after {@code owner}, which holds or awaits it. */
+public Optional<Successor> findSuccessor(LockOwner owner, Lock lock) {
  return readTable(current -> {
    LockHolder holder = current.findHolder(owner.id);
    QueuedRequest next = holder == null ? null : current.getRules().queues().findConflict(lock, holder.queuedRequest);
-   return next == null ? null : new Successor(next.holder.memberId, next.holder.transactionId);
+   return Optional.ofNullable(next).map(request -> new Successor(request.holder.memberId, request.holder.transactionId));
  });
 }
 
