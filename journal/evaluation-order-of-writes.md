@@ -25,11 +25,13 @@ other columns of the target is refused too. A streamed insert takes ids in doubl
 - A statement that fails in a function keeps its earlier rows, since MySQL has no savepoint there. That also shows whether later rows were evaluated.
 - Three differences were freedom of the plan, and the generator now avoids them: the order in which a condition with side effects is evaluated under `ORDER BY`, which of two errors comes first, and the rows of `LIMIT` without `ORDER BY` under `IGNORE`.
 
+`ProgramGenerator` still differs for 5 of 900 seeds outside the suite's. Four (508, 593, 1177, 1395) meet the first defect below. In 509, a function without tables has started the transaction with `autocommit` off, which MySQL does only at the first table.
+
 ## Defects of MySQL
 
 | MySQL | BlipDB |
 |---|---|
-| After a trigger's NULL in an upsert, unrelated writes of the table get 1048 until `FLUSH TABLES` | Behaves as MySQL does after that flush |
+| After a trigger's NULL in an upsert or under `IGNORE`, unrelated writes of the table get 1048 until `FLUSH TABLES` | Behaves as MySQL does after that flush |
 | Under `IGNORE`, a trigger's NULL ends the statement with "0 rows affected", but keeps the earlier rows | The same for one row, and otherwise 1235 |
 | After an `EXIT` handler has left an inner block, a later `OPEN` runs the query of that block's cursor | 1235, unless it is the same cursor |
 | A `CASE` statement keeps comparing in the type of its first operand | Uses the current type |

@@ -27,6 +27,6 @@ public enum Channel {
     APPLY_CONFIRMATIONS,
     /** Requests for the sessions and statement digests of a node, and the replies, from cluster version 5. */
     ACTIVITY,
-/** The uncommitted values that a chain of statements passes to the next one, from cluster version 5. */
-CHAINS
+    /** The uncommitted values that a chain of statements passes to the next one, from cluster version 5. */
+    CHAINS
 }

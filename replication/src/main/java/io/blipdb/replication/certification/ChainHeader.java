@@ -19,10 +19,17 @@ public record ChainHeader(List<ExpectedValue> expectedValues, boolean keepsLocks
 
     /** {@code value} is null for an absent key. */
     public record ExpectedValue(byte[] key, byte @Nullable [] value) {
-public static ExpectedValue readFrom(BinaryReader reader) { return new ExpectedValue(reader.readArray(), reader.readByte() == 0 ? null : reader.readArray()); }
+        public static ExpectedValue readFrom(BinaryReader reader) {
+            return new ExpectedValue(reader.readArray(), reader.readByte() == 0 ? null : reader.readArray());
+        }
 
-public void writeTo(BinaryWriter writer) { writer.writeArray(key).writeByte(value == null ? 0 : 1); if (value != null) { writer.writeArray(value); } }
-}
+        public void writeTo(BinaryWriter writer) {
+            writer.writeArray(key).writeByte(value == null ? 0 : 1);
+            if (value != null) {
+                writer.writeArray(value);
+            }
+        }
+    }
 
     /** Returns whether an expected value stands in for the certification of {@code access}. */
     public boolean coversAccess(Access access) {
@@ -50,14 +57,14 @@ public void writeTo(BinaryWriter writer) { writer.writeArray(key).writeByte(valu
         return null;
     }
 
-    byte[] encode() { var writer = new BinaryWriter(0); writer.writeByte(keepsLocks ? 1 : 0).writeList(expectedValues, expected -> expected.writeTo(writer));
+    byte[] encode() {
+        var writer = new BinaryWriter(0);
+        writer.writeByte(keepsLocks ? 1 : 0).writeList(expectedValues, expected -> expected.writeTo(writer));
         return writer.toByteArray();
     }
 
     static ChainHeader readFrom(BinaryReader reader) {
         boolean keepsLocks = reader.readByte() != 0;
-        return new ChainHeader(
-                reader.readList(() -> ExpectedValue.readFrom(reader)),
-                keepsLocks);
+        return new ChainHeader(reader.readList(() -> ExpectedValue.readFrom(reader)), keepsLocks);
     }
 }

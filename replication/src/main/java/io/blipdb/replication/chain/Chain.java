@@ -37,9 +37,9 @@ final class Chain {
     ChainMember activeMember;
 
     /** Whether it has started on the values of the preceding chain, before its grant. */
-boolean startsEarly;
+    boolean startsEarly;
 
-long startNanos;
+    long startNanos;
     long activationNanos;
     int activationCount;
 
@@ -48,9 +48,11 @@ long startNanos;
         this.owner = owner;
     }
 
-    void addValues(List<ExpectedValue> values) { values.forEach(value -> pendingValues.put(new RowKey(value.key()), value)); }
+    void addValues(List<ExpectedValue> values) {
+        values.forEach(value -> pendingValues.put(new RowKey(value.key()), value));
+    }
 
-void addWaiter(ChainMember member) {
+    void addWaiter(ChainMember member) {
         member.chain = this;
         waitersByExecutor
                 .computeIfAbsent(member.waiter.executor(), _ -> new ArrayDeque<>())

@@ -1,12 +1,12 @@
 package io.blipdb.replication.chain;
 
-import io.blipdb.replication.lock.Lock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.ChainHeader;
 import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
+import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ public final class ChainMember {
     private final long timeoutNanos;
     private final Map<RowKey, ExpectedValue> usedValues = new LinkedHashMap<>();
     private boolean keepsLocks;
-private volatile boolean hasFailed;
+    private volatile boolean hasFailed;
 
     final Waiter waiter;
 
@@ -56,13 +56,18 @@ private volatile boolean hasFailed;
 
     /** Returns whether the chain has locked {@code key}, or an earlier member has written it. */
     public boolean isChainedKey(byte[] key) {
-        return findValue(key) != null || isLockedKey(key); }
+        return findValue(key) != null || isLockedKey(key);
+    }
 
-/** Returns whether the chain holds {@code key}, or is about to. */
-public boolean isLockedKey(byte[] key) {
-for (Lock lock : getChain().locks) { if (Arrays.equals(lock.key(), key)) { return true; } }
-return false;
-}
+    /** Returns whether the chain holds {@code key}, or is about to. */
+    public boolean isLockedKey(byte[] key) {
+        for (Lock lock : getChain().locks) {
+            if (Arrays.equals(lock.key(), key)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     /** Returns what the earlier members leave in {@code key}, or null if they have not used it. */
     public @Nullable ExpectedValue findValue(byte[] key) {
@@ -95,13 +100,17 @@ return false;
     /** Follows that broadcast, and lets the next member, or the next chain, execute on the statement's {@code results}. */
     public void passOn(List<ExpectedValue> results) {
         if (keepsLocks) {
-            getChain().addValues(results); leaveChain(); } else if (!hasFailed) { chains.sendHandoff(getChain(), results); }
+            getChain().addValues(results);
+            leaveChain();
+        } else if (!hasFailed) {
+            chains.sendHandoff(getChain(), results);
+        }
     }
 
     /** Follows the outcome of the writeset that {@link #passOn} has followed. */
     public void endCommit(boolean isCommitted) {
         hasFailed = !isCommitted;
-if (hasFailed || !keepsLocks) {
+        if (hasFailed || !keepsLocks) {
             chains.endChain(getChain(), isCommitted);
         }
     }

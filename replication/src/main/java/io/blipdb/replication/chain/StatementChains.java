@@ -1,22 +1,22 @@
 package io.blipdb.replication.chain;
 
-import com.google.common.collect.Iterables;
-import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
-import io.blipdb.replication.codec.BinaryWriter;
-import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.lock.LockTableReader;
-import io.blipdb.group.Channel;
-import io.blipdb.group.Group;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
+import io.blipdb.group.Channel;
+import io.blipdb.group.Group;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockTableReader;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
@@ -41,9 +41,9 @@ public final class StatementChains {
     private static final long MEMBER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A failure spreads along early starts, so a node that has seen one awaits its grants for this long. */
-private static final long EARLY_START_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long EARLY_START_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-/** What has to happen outside the monitor. */
+    /** What has to happen outside the monitor. */
     private final class Effects implements AutoCloseable {
         private final CompletionBatch completions = new CompletionBatch();
         private final List<Chain> startedChains = new ArrayList<>(0);
@@ -58,7 +58,7 @@ private static final long EARLY_START_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1
     }
 
     private final Group group;
-private final LockManager lockManager;
+    private final LockManager lockManager;
     private final ContentionTracker contention;
     private final LongSupplier transactionIds;
     private final Ticker ticker;
@@ -66,15 +66,20 @@ private final LockManager lockManager;
     /** The chains that accept members, by their locks. */
     private final Map<List<Lock>, Chain> openChains = new LinkedHashMap<>();
 
-private long lastFailureNanos;
+    private long lastFailureNanos;
 
-    public StatementChains(Group group, LockManager lockManager, ContentionTracker contention, LongSupplier transactionIds, Ticker ticker) {
+    public StatementChains(
+            Group group,
+            LockManager lockManager,
+            ContentionTracker contention,
+            LongSupplier transactionIds,
+            Ticker ticker) {
         this.lockManager = lockManager;
         this.contention = contention;
         this.transactionIds = transactionIds;
         this.ticker = ticker;
-this.group = group;
-lastFailureNanos = ticker.read() - EARLY_START_BACKOFF_NANOS;
+        this.group = group;
+        lastFailureNanos = ticker.read() - EARLY_START_BACKOFF_NANOS;
     }
 
     /** Queues a statement that needs the keys {@code locks}, which are in key order. */
@@ -95,34 +100,46 @@ lastFailureNanos = ticker.read() - EARLY_START_BACKOFF_NANOS;
     }
 
     /** Starts a chain on the results of the one before it, whose last writeset releases the locks ahead of this one's first. */
-public void handleHandoff(byte[] payload) {
- var reader = new BinaryReader(payload);
-int memberId = reader.readVarintAsInt();
-if (memberId != group.getLocalMemberId()) { group.send(memberId, Channel.CHAINS, payload); return; }
- long transactionId = reader.readLong();
- List<ExpectedValue> values = reader.readList(() -> ExpectedValue.readFrom(reader));
- try (var effects = new Effects()) { synchronized (this) {
-   Chain chain = Iterables.find(openChains.values(), open -> open.owner.getId() == transactionId, null);
-   if (chain != null && chain.activationCount == 0 && ticker.read() - lastFailureNanos >= EARLY_START_BACKOFF_NANOS) {
-     chain.startsEarly = true;
-     chain.addValues(values);
-     activateNextMember(chain, effects);
-   }
- } }
-}
+    public void handleHandoff(byte[] payload) {
+        var reader = new BinaryReader(payload);
+        int memberId = reader.readVarintAsInt();
+        if (memberId != group.getLocalMemberId()) {
+            group.send(memberId, Channel.CHAINS, payload);
+            return;
+        }
+        long transactionId = reader.readLong();
+        List<ExpectedValue> values = reader.readList(() -> ExpectedValue.readFrom(reader));
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                Chain chain = Iterables.find(openChains.values(), open -> open.owner.getId() == transactionId, null);
+                if (chain != null
+                        && chain.activationCount == 0
+                        && ticker.read() - lastFailureNanos >= EARLY_START_BACKOFF_NANOS) {
+                    chain.startsEarly = true;
+                    chain.addValues(values);
+                    activateNextMember(chain, effects);
+                }
+            }
+        }
+    }
 
-/** Follows the broadcast of the last writeset of {@code chain}, which has {@code results}. The message is only a hint. It takes the way of that writeset through the sequencer, or a busy one could order the successor's first. */
-void sendHandoff(Chain chain, List<ExpectedValue> results) {
- LockTableReader.Successor successor = lockManager.getTable().findSuccessor(chain.owner, chain.locks.getFirst()).orElse(null);
- int sequencerId = group.getStatus().sequencerId();
-if (successor != null && sequencerId >= 0) {
-   var writer = new BinaryWriter(0);
-   writer.writeVarint(successor.memberId()).writeLong(successor.transactionId()).writeList(results, result -> result.writeTo(writer));
-   group.send(sequencerId, Channel.CHAINS, writer.toByteArray());
- }
-}
+    /** Follows the broadcast of the last writeset of {@code chain}, which has {@code results}. The message is only a hint. It takes the way of that writeset through the sequencer, or a busy one could order the successor's first. */
+    void sendHandoff(Chain chain, List<ExpectedValue> results) {
+        LockTableReader.Successor successor = lockManager
+                .getTable()
+                .findSuccessor(chain.owner, chain.locks.getFirst())
+                .orElse(null);
+        int sequencerId = group.getStatus().sequencerId();
+        if (successor != null && sequencerId >= 0) {
+            var writer = new BinaryWriter(0);
+            writer.writeVarint(successor.memberId())
+                    .writeLong(successor.transactionId())
+                    .writeList(results, result -> result.writeTo(writer));
+            group.send(sequencerId, Channel.CHAINS, writer.toByteArray());
+        }
+    }
 
-public void onTick() {
+    public void onTick() {
         long nowNanos = ticker.read();
         try (var effects = new Effects()) {
             synchronized (this) {
@@ -173,7 +190,12 @@ public void onTick() {
     }
 
     /** Follows the outcome of the last writeset, or the failure of any, which would fail those after it too. */
-    void endChain(Chain chain, boolean isCommitted) { try (var effects = new Effects()) { synchronized (this) { if (!isCommitted && chain.startsEarly) { lastFailureNanos = ticker.read(); }
+    void endChain(Chain chain, boolean isCommitted) {
+        try (var effects = new Effects()) {
+            synchronized (this) {
+                if (!isCommitted && chain.startsEarly) {
+                    lastFailureNanos = ticker.read();
+                }
                 endChain(chain, effects);
             }
         }
@@ -201,8 +223,10 @@ public void onTick() {
     private void handleAnswer(Chain chain, boolean isGranted) {
         try (var effects = new Effects()) {
             synchronized (this) {
-                if (chain.startsEarly) { return; }
-if (isGranted && isOpen(chain)) {
+                if (chain.startsEarly) {
+                    return;
+                }
+                if (isGranted && isOpen(chain)) {
                     activateNextMember(chain, effects);
                 } else {
                     chain.removeWaiters(_ -> true)
@@ -220,7 +244,10 @@ if (isGranted && isOpen(chain)) {
             endChain(chain, effects);
             return;
         }
-        chain.activationNanos = ticker.read(); if (chain.activationCount++ == 0) { chain.startNanos = chain.activationNanos; }
+        chain.activationNanos = ticker.read();
+        if (chain.activationCount++ == 0) {
+            chain.startNanos = chain.activationNanos;
+        }
         next.isActivated = true;
         effects.completions.addCompletion(next.waiter, null);
     }

@@ -1,6 +1,5 @@
 package io.blipdb.replication.lock;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the questions that this node's transactions have for its copy of the lock table. Thread-safe. */
 public final class LockTableReader {
-/** A transaction in a queue. */
-public record Successor(int memberId, long transactionId) {}
+    /** A transaction in a queue. */
+    public record Successor(int memberId, long transactionId) {}
+
     private final SharedLockTable table;
 
     LockTableReader(SharedLockTable table) {
@@ -43,15 +44,17 @@ public record Successor(int memberId, long transactionId) {}
     }
 
     /** Returns the transaction that will probably get {@code lock} after {@code owner}, which holds or awaits it. */
-public Optional<Successor> findSuccessor(LockOwner owner, Lock lock) {
- return readTable(current -> {
-   LockHolder holder = current.findHolder(owner.id);
-   QueuedRequest next = holder == null ? null : current.getRules().queues().findConflict(lock, holder.queuedRequest);
-   return Optional.ofNullable(next).map(request -> new Successor(request.holder.memberId, request.holder.transactionId));
- });
-}
+    public Optional<Successor> findSuccessor(LockOwner owner, Lock lock) {
+        return readTable(current -> {
+            LockHolder holder = current.findHolder(owner.id);
+            QueuedRequest next =
+                    holder == null ? null : current.getRules().queues().findConflict(lock, holder.queuedRequest);
+            return Optional.ofNullable(next)
+                    .map(request -> new Successor(request.holder.memberId, request.holder.transactionId));
+        });
+    }
 
-boolean areHeld(LockOwner owner, List<Lock> locks) {
+    boolean areHeld(LockOwner owner, List<Lock> locks) {
         for (int index = 0; index < locks.size(); index++) {
             if (!isHeld(owner, locks.get(index))) {
                 return false;

@@ -1,8 +1,8 @@
 package io.blipdb.replication.lock;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -64,12 +64,13 @@ final class WaitQueues {
     }
 
     /** Returns the first request that conflicts with {@code probe}, behind {@code start} if that is not null. */
-@Nullable QueuedRequest findConflict(Lock probe, @Nullable QueuedRequest start) {
- List<QueuedRequest> found = new ArrayList<>(1);
- return hasConflict(probe, start, (request, _) -> found.add(request)) ? found.getFirst() : null;
-}
+    @Nullable
+    QueuedRequest findConflict(Lock probe, @Nullable QueuedRequest start) {
+        List<QueuedRequest> found = new ArrayList<>(1);
+        return hasConflict(probe, start, (request, _) -> found.add(request)) ? found.getFirst() : null;
+    }
 
-/** Returns whether {@code request} waits behind another request. */
+    /** Returns whether {@code request} waits behind another request. */
     boolean hasPredecessor(QueuedRequest request) {
         if (request.passesWaiters) {
             return false;

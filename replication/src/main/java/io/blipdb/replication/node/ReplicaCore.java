@@ -314,8 +314,10 @@ public final class ReplicaCore {
                 case FULL_COPY, FULL_COPY_CHUNKS ->
                     dispatchMessage(transferExecutor, fullCopies::handleMessage, senderId, payload);
                 // The next statement waits for it, so it takes no detour through another thread.
-case CHAINS -> dispatchMessage(Runnable::run, (_, values) -> services.chains().handleHandoff(values), senderId, payload);
-case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
+                case CHAINS ->
+                    dispatchMessage(
+                            Runnable::run, (_, values) -> services.chains().handleHandoff(values), senderId, payload);
+                case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case ACTIVITY -> dispatchMessage(controlExecutor, activityMessenger::handleMessage, senderId, payload);
                 case ARCHIVE -> dispatchMessage(controlExecutor, archiveMessenger::handleMessage, senderId, payload);

@@ -179,7 +179,9 @@ final class ChainedStatement {
                 && services.locks()
                         .tryLockImplicitly(
                                 owner,
-                                omitChainLocks(concat(pending.readKeys, pending.writtenKeys), active), omitChainLocks(concat(pending.writtenEntries, pending.references), active), false)
+                                omitChainLocks(concat(pending.readKeys, pending.writtenKeys), active),
+                                omitChainLocks(concat(pending.writtenEntries, pending.references), active),
+                                false)
                 && (gaps.isEmpty()
                         || services.locks()
                                 .getTable()
@@ -187,9 +189,11 @@ final class ChainedStatement {
                                 .isEmpty());
     }
 
-    private static List<Lock> omitChainLocks(List<Lock> locks, ChainMember active) { return locks.stream().filter(lock -> !active.isLockedKey(lock.key())).toList(); }
+    private static List<Lock> omitChainLocks(List<Lock> locks, ChainMember active) {
+        return locks.stream().filter(lock -> !active.isLockedKey(lock.key())).toList();
+    }
 
-/** The result of a delta is not known before its commit. Keys that were written or locked without a read conflict with earlier members too. */
+    /** The result of a delta is not known before its commit. Keys that were written or locked without a read conflict with earlier members too. */
     private List<ExpectedValue> listResults(ChainMember active) {
         TransactionTable table = data.getTable();
         List<ExpectedValue> values = new ArrayList<>();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Savepoint;
 import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
@@ -121,6 +122,11 @@ final class InsertExecution {
         String nullColumn = plan.triggers().fireTriggers(TriggerEvent.BEFORE_INSERT, null, row, context);
         boolean ignores = plan.duplicateHandling() == DuplicateHandling.IGNORE;
         if (nullColumn != null && ignores && origin == RowOrigin.SINGLE_INSERT) {
+            // MySQL reports this warning to handlers, but not to its client.
+            if (context.getStatement().isInProgram()) {
+                context.getStatement()
+                        .addWarning(ErrorCode.BAD_NULL_ERROR, ErrorCode.BAD_NULL_ERROR.formatMessage(nullColumn));
+            }
             return null;
         }
         if (nullColumn != null && !(ignores && plan.source() instanceof QuerySource)) {
