@@ -80,5 +80,5 @@ four cores of an overloaded machine:
 | Three unpinned loops, in the next run | 487 | 540 |
 | The same three, then pinned to one core | 409, 392, 396 | 578, 610, 610 |
 
-At full size the six loops of a node are 22 to 32% busy, so fewer loops, or loops that share cores while their load permits, are the largest remaining gain. Neither was adopted. Fewer loops limit a read-only load.
-Shared cores limit the backlog after a blip until the next change of affinity, and only separate machines can show what that does to the blip p99.
+At full size the six loops of a node are 22 to 32% busy, but **sharing cores did not pay there**: on five saturated machines, loops in pairs made 0.94 (0.85 to 1.03) of the rate with one loop a core.
+Fewer loops were not tried at full size. They would limit a read-only load.
