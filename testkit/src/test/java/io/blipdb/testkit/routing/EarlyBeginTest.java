@@ -143,11 +143,9 @@ class EarlyBeginTest {
     }
 
     /** Turns an answered BEGIN into a syntax error. */
-    private final class CorruptingSink implements FrameSink {
-        private final FrameSink delegate;
-
+    private final class CorruptingSink extends ForwardingSink {
         CorruptingSink(FrameSink delegate) {
-            this.delegate = delegate;
+            super(delegate);
         }
 
         @Override
@@ -158,16 +156,6 @@ class EarlyBeginTest {
                     corruptsBegin && type == FrameType.ANSWERED_BEGIN
                             ? bodyWriter.andThen(body -> body.setByte(body.writerIndex() - 1, 'X'))
                             : bodyWriter);
-        }
-
-        @Override
-        public boolean isWritable() {
-            return delegate.isWritable();
-        }
-
-        @Override
-        public void close() {
-            delegate.close();
         }
     }
 }

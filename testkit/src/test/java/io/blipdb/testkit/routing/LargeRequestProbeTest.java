@@ -111,11 +111,9 @@ class LargeRequestProbeTest {
     }
 
     /** Leaves each probe unanswered, as during the replay of a long query. */
-    private final class SinkWithoutProbes implements FrameSink {
-        private final FrameSink delegate;
-
+    private final class SinkWithoutProbes extends ForwardingSink {
         SinkWithoutProbes(FrameSink delegate) {
-            this.delegate = delegate;
+            super(delegate);
         }
 
         @Override
@@ -131,16 +129,6 @@ class LargeRequestProbeTest {
                 inputFrameCount++;
             }
             delegate.sendFrame(type, streamId, target -> target.writeBytes(body));
-        }
-
-        @Override
-        public boolean isWritable() {
-            return delegate.isWritable();
-        }
-
-        @Override
-        public void close() {
-            delegate.close();
         }
     }
 }

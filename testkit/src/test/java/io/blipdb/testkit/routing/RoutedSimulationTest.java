@@ -78,20 +78,14 @@ class RoutedSimulationTest {
     }
 
     /** The router still asks for the outcomes, but its old streams can commit afterwards. */
-    private record SinkWithoutFences(FrameSink delegate) implements FrameSink {
+    private static final class SinkWithoutFences extends ForwardingSink {
+        SinkWithoutFences(FrameSink delegate) {
+            super(delegate);
+        }
+
         @Override
         public void sendFrame(FrameType type, int streamId, Consumer<ByteBuf> bodyWriter) {
             delegate.sendFrame(type, streamId, type == FrameType.FENCE ? removeFence(bodyWriter) : bodyWriter);
-        }
-
-        @Override
-        public boolean isWritable() {
-            return delegate.isWritable();
-        }
-
-        @Override
-        public void close() {
-            delegate.close();
         }
 
         private static Consumer<ByteBuf> removeFence(Consumer<ByteBuf> bodyWriter) {
