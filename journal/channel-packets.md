@@ -31,3 +31,9 @@ on five 8-core machines. The figures are the coefficients of a regression over 7
 | A ping every 30 ms instead of 10 | +2.0% | −1.8% | −1.5% |
 
 The guess behind the first two was that router and node take turns, since a ping's round trip was 15 to 20 ms. It was wrong: packets cost more than the overlap gains.
+
+Fewer pings were not adopted. Their gain is twice its standard error, and an isolated node shows only after two heartbeats, so its failover would start about 30 ms later.
+
+## Next
+
+These figures suggest the opposite change: at most one write of a channel in 1 to 2.5 ms under load. **It has not been measured in this way.** It needs separate machines, since a packet over loopback costs far less.
