@@ -39,7 +39,7 @@ The first pair, on a cold JVM, gave 439 and 1,061. Reads rose in proportion.
 A colder run gave 632, 2,865, 110 and 218. The interactive pattern of the second row inserts no order.
 
 The target for the second row was four times MySQL, and is missed by a factor of 20: each call holds the row for one commit round, of about 4 ms.
-To pass that, calls on one node would have to run on the uncommitted writes of the one before, or share one commit. Both change what a writeset or a commit tag means, and neither is built.
+To pass that, calls on one node would have to run on the uncommitted writes of the one before, or share one commit. Both change what a writeset or a commit tag means. The first is now [built](chained-calls.md).
 
 ## What the tests found
 

@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -129,6 +131,21 @@ class ProgramConcurrencyTest {
                         .containsExactly("3");
             }
         }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "program_locks_in_key_order", message = "1213")
+    void transactionThatLocksInTheOrderOfACallGetsNoDeadlock() {
+        cluster.executeStatement(
+                administrator,
+                "CREATE PROCEDURE sell() BEGIN START TRANSACTION;"
+                        + " UPDATE seat SET taken = 1 WHERE id = 1; UPDATE event SET capacity = 6 WHERE id = 1; COMMIT; END");
+        SimulatedConnection buyer = openBuyers().get(1);
+        cluster.executeScript(administrator, "BEGIN; UPDATE seat SET taken = 2 WHERE id = 1");
+        var _ = cluster.startStatement(buyer, "CALL sell()");
+
+        assertThat(cluster.tryStatement(administrator, "UPDATE event SET capacity = 7 WHERE id = 1"))
+                .isZero();
     }
 
     @ParameterizedTest
