@@ -54,6 +54,7 @@ final class ExecutionControl {
     private long executionStartNanos;
     private @Nullable WorkTimer workTimer;
     private boolean isLongRunning;
+    private boolean isPlanUnknown;
     private boolean hasExceededEventLoopBudget;
     private @Nullable WorkHistory workHistory;
     private LongTaskScheduler.@Nullable Task longTask;
@@ -81,9 +82,14 @@ final class ExecutionControl {
         workTimer = null;
     }
 
-    /** Takes a slot before planning on a worker. A long text leaves the event loop while other statements wait for one. */
+    void recordUnknownPlan() {
+        isPlanUnknown = true;
+    }
+
+    /** Takes a slot before a worker plans a long or unknown text. A long one leaves the event loop while others wait. */
     void admitPlanning(int textLength) {
-        if (canBlock || (textLength > MAX_SHORT_TEXT_LENGTH && workers.isSaturated())) {
+        if ((canBlock && isPlanUnknown)
+                || (textLength > MAX_SHORT_TEXT_LENGTH && (canBlock || workers.isSaturated()))) {
             takeSlot();
         }
     }

@@ -15,6 +15,7 @@ import io.blipdb.sql.session.RestartPolicy.Recovery;
 import io.blipdb.sql.session.digest.ConflictHistory;
 import io.blipdb.sql.session.plan.ImplicitCommitException;
 import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.plan.UnknownPlanException;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.time.Duration;
@@ -165,7 +166,13 @@ final class StatementPipeline {
             control.requireWorkerThread();
         }
         control.admitPlanning(request.getEndOffset() - request.getOffset());
-        Plan plan = resolvePlan();
+        Plan plan;
+        try {
+            plan = resolvePlan();
+        } catch (UnknownPlanException blocked) {
+            control.recordUnknownPlan();
+            throw blocked;
+        }
         CompletableFuture<?> auditRecord = session.getAudit().recordStatement(request);
         PasswordSandbox.checkPlan(session, plan);
         needsWorker = false;

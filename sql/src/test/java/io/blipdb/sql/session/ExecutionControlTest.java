@@ -107,7 +107,7 @@ class ExecutionControlTest {
     }
 
     @Test
-    void planIsSlowAfterThreeSlowExecutionsUntilAFastOne() {
+    void planIsSlowWhileMostOfItsExecutionsAre() {
         workers.setCpuClock(PlatformThreads.CPU_CLOCK);
         for (int index = 0; index < 3; index++) {
             assertThat(history.predictsSlowExecution()).isFalse();
@@ -119,17 +119,24 @@ class ExecutionControlTest {
         }
         assertThat(history.predictsSlowExecution()).isTrue();
 
+        history.recordEventLoopTime(1_000_000);
         history.recordEventLoopTime(20_000);
+        assertThat(history.predictsSlowExecution()).isTrue();
 
+        history.recordEventLoopTime(20_000);
         assertThat(history.predictsSlowExecution()).isFalse();
     }
 
     @Test
-    void workerWaitsForASlotBeforePlanningAShortText() {
+    void workerWaitsForASlotBeforePlanningAShortTextOnlyIfItsPlanIsUnknown() {
         var control = new ExecutionControl(workers);
         control.startPhase(true);
         assertThat(slotHolder.acquireSlot(false)).isDone();
 
+        assertThat(CompletableFuture.runAsync(() -> control.admitPlanning(100), workers::execute))
+                .succeedsWithin(Duration.ofMinutes(1));
+
+        control.recordUnknownPlan();
         CompletableFuture<?> admission = CompletableFuture.runAsync(() -> control.admitPlanning(100), workers::execute);
         waitUntilQueuedOrDone(admission);
         assertThat(admission).isNotDone();

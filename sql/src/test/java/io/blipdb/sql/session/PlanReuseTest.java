@@ -14,6 +14,8 @@ import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +81,25 @@ class PlanReuseTest {
 
         // A stopped node is non-primary.
         assertThat(statement.findCachedPlan(cache, laterRequest)).isNotNull();
+    }
+
+    @Test
+    void planOfALongTextIsCachedOnlyTheSecondTime() {
+        TestConnection client = database.connect();
+        client.execute("CREATE TABLE seat (id INT PRIMARY KEY, price INT)");
+        String query = "SELECT id AS %s FROM seat"
+                .formatted(IntStream.range(0, 200)
+                        .mapToObj(index -> "alias" + index)
+                        .collect(Collectors.joining(", id AS ")));
+        client.execute(query);
+
+        long firstTaskCount = countWorkerTasks();
+        client.execute(query);
+        long secondTaskCount = countWorkerTasks();
+        client.execute(query);
+
+        assertThat(secondTaskCount).isGreaterThan(firstTaskCount);
+        assertThat(countWorkerTasks()).isEqualTo(secondTaskCount);
     }
 
     @Test

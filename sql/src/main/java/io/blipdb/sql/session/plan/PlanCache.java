@@ -30,6 +30,8 @@ public final class PlanCache {
     /** Planning a longer text takes about a millisecond, and most plans are then built again on a worker anyway. */
     private static final int MAX_EVENT_LOOP_TEXT_LENGTH = 1024;
 
+    private static final long MAX_LONG_KEY_COUNT = 4096;
+
     /** Assumed for a statement without a text, which is a part of another. */
     private static final int NESTED_TOKEN_COUNT = 1 << 14;
 
@@ -79,6 +81,13 @@ public final class PlanCache {
     private final Cache<Key, Versions> plans = createCache(
             HeapBudget.PROCESS.getPlanCacheBytes() / 8 * 7,
             (key, versions) -> 2L * key.text().length() + versions.getSizeBytes());
+
+    /**
+     * The hash codes of the long keys that have been planned. The plan of one is cached only the second time. Otherwise a burst
+     * of unique lists evicts the most frequent plans, before the cache has counted a use of them.
+     */
+    private final Cache<Integer, Boolean> plannedLongKeys =
+            createCache(MAX_LONG_KEY_COUNT * ENTRY_OVERHEAD_BYTES, (_, _) -> 0);
 
     /** Many drivers prepare a statement for each execution. */
     private final Cache<PreparedText, Integer> parameterCounts = createCache(
@@ -182,6 +191,10 @@ public final class PlanCache {
         return plan;
     }
 
+    void recordUse(Key key) {
+        var _ = plans.getIfPresent(key);
+    }
+
     Plan getPreparedPlan(Key key, PlanRequest request) {
         return getPlan(
                 key,
@@ -206,10 +219,7 @@ public final class PlanCache {
             return plan;
         }
         if (!request.canBlock()) {
-            if (planningLocks.containsKey(key) || key.text().length() > MAX_EVENT_LOOP_TEXT_LENGTH) {
-                throw new WouldBlockException();
-            }
-            return storePlan(key, planFactory.get(), request);
+            return planOnEventLoop(key, request, planFactory);
         }
         Object lock = planningLocks.computeIfAbsent(key, _ -> new Object());
         try {
@@ -219,6 +229,17 @@ public final class PlanCache {
             }
         } finally {
             planningLocks.remove(key, lock);
+        }
+    }
+
+    private Plan planOnEventLoop(Key key, PlanRequest request, Supplier<Plan> planFactory) {
+        try {
+            if (planningLocks.containsKey(key) || key.text().length() > MAX_EVENT_LOOP_TEXT_LENGTH) {
+                throw new WouldBlockException();
+            }
+            return storePlan(key, planFactory.get(), request);
+        } catch (WouldBlockException blocked) {
+            throw plans.asMap().containsKey(key) ? blocked : new UnknownPlanException();
         }
     }
 
@@ -241,9 +262,15 @@ public final class PlanCache {
                 .build();
     }
 
+    private boolean tryAdmitKey(Key key) {
+        return key.text().length() <= MAX_EVENT_LOOP_TEXT_LENGTH
+                || plans.asMap().containsKey(key)
+                || plannedLongKeys.asMap().putIfAbsent(key.hashCode(), true) != null;
+    }
+
     @CanIgnoreReturnValue
     private Plan storePlan(Key key, Plan plan, PlanRequest request) {
-        if (plan.isReusable(request.catalog(), request.nowNanos())) {
+        if (plan.isReusable(request.catalog(), request.nowNanos()) && tryAdmitKey(key)) {
             plans.asMap().merge(key, new Versions(plan, plan), (cached, _) -> cached.addPlan(plan));
         }
         return plan;

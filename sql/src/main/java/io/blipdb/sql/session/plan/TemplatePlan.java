@@ -5,6 +5,7 @@ import io.blipdb.sql.parser.ShapeTemplate;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.session.state.PlanningSettings;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +14,19 @@ import org.jspecify.annotations.Nullable;
  * of plans.
  */
 public final class TemplatePlan extends WeakReference<Plan> {
+    private static final long USE_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final PlanningSettings settings;
     private final boolean isSnapshotQuery;
 
-    private TemplatePlan(Plan plan, PlanningSettings settings) {
+    /** Tells the cache of a use, or it would evict the most frequent plans as unused. */
+    private final Runnable useReporter;
+
+    private volatile long lastReportNanos = System.nanoTime();
+
+    private TemplatePlan(Plan plan, PlanningSettings settings, Runnable useReporter) {
         super(plan);
+        this.useReporter = useReporter;
         this.settings = settings;
         isSnapshotQuery = plan.isSnapshotQuery();
     }
@@ -42,17 +51,22 @@ public final class TemplatePlan extends WeakReference<Plan> {
     }
 
     /** Keeps a current plan of other settings, or sessions with different databases would replace it in turn. */
-    static void attachPlan(ShapeTemplate template, Plan plan, PlanningSettings settings, PlanRequest request) {
+    static void attachPlan(
+            ShapeTemplate template, Plan plan, PlanningSettings settings, PlanRequest request, Runnable useReporter) {
         Plan previous = template.getAttachment() instanceof TemplatePlan attached ? attached.get() : null;
         if (plan.isReusable(request.catalog(), request.nowNanos())
                 && (previous == null
                         || previous.catalogVersion() < plan.catalogVersion()
                         || request.nowNanos() - previous.expiryNanos() >= 0)) {
-            template.setAttachment(new TemplatePlan(plan, settings));
+            template.setAttachment(new TemplatePlan(plan, settings, useReporter));
         }
     }
 
     private @Nullable Plan findReusablePlan(Catalog catalog, long nowNanos) {
+        if (nowNanos - lastReportNanos > USE_REPORT_INTERVAL_NANOS) {
+            lastReportNanos = nowNanos;
+            useReporter.run();
+        }
         Plan plan = get();
         return plan != null && plan.isReusable(catalog, nowNanos) ? plan : null;
     }

@@ -40,10 +40,14 @@ public final class TextStatement implements StatementSource {
 
     public @Nullable Plan findCachedPlan(PlanCache cache, PlanRequest request) {
         String shapeKey = shape.getKey();
-        Plan plan = shapeKey == null ? null : cache.findPlan(new PlanCache.Key(shapeKey, settings, List.of()), request);
+        if (shapeKey == null) {
+            return null;
+        }
+        var key = new PlanCache.Key(shapeKey, settings, List.of());
+        Plan plan = cache.findPlan(key, request);
         ShapeTemplate template = shape.findTemplate();
         if (plan != null && template != null) {
-            TemplatePlan.attachPlan(template, plan, settings, request);
+            TemplatePlan.attachPlan(template, plan, settings, request, () -> cache.recordUse(key));
         }
         return plan;
     }

@@ -14,15 +14,17 @@ public final class WorkHistory {
     /** More than one, so that an occasional long execution does not make short ones wait for a worker. */
     private static final int PREDICTING_EXECUTION_COUNT = 3;
 
-    /** About ten times a point read. */
-    private static final long MAX_FAST_EXECUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+    /** Over ten times a point read. */
+    private static final long MAX_FAST_EXECUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+
+    private static final int MAX_SLOW_SCORE = 8;
 
     /** After this time, another statement refreshes the plan, in case the first has ended without doing so. */
     private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
     private final AtomicInteger consecutiveLongCount = new AtomicInteger();
-    private final AtomicInteger consecutiveSlowCount = new AtomicInteger();
+    private final AtomicInteger slowScore = new AtomicInteger();
     private volatile boolean hasBeenShort;
     private volatile boolean isWithinShortBudget;
     private volatile boolean usesSession;
@@ -76,17 +78,17 @@ public final class WorkHistory {
         usesSession = true;
     }
 
-    /** Returns whether the last executions on an event loop were all slow. A single one may have waited for its core. */
+    /** Returns whether most recent executions on an event loop were slow. A single one may have waited for its core. */
     public boolean predictsSlowExecution() {
-        return consecutiveSlowCount.get() >= PREDICTING_EXECUTION_COUNT;
+        return slowScore.get() >= PREDICTING_EXECUTION_COUNT;
     }
 
     /** Writes only on a change. */
     public void recordEventLoopTime(long elapsedNanos) {
-        int count = consecutiveSlowCount.get();
-        int newCount = elapsedNanos > MAX_FAST_EXECUTION_NANOS ? Math.min(count + 1, PREDICTING_EXECUTION_COUNT) : 0;
+        int count = slowScore.get();
+        int newCount = Math.clamp(count + (elapsedNanos > MAX_FAST_EXECUTION_NANOS ? 1 : -1), 0, MAX_SLOW_SCORE);
         if (newCount != count) {
-            consecutiveSlowCount.set(newCount);
+            slowScore.set(newCount);
         }
     }
 
@@ -94,7 +96,7 @@ public final class WorkHistory {
     void inheritPrediction(WorkHistory predecessor) {
         hasBeenShort = predecessor.hasBeenShort;
         isWithinShortBudget = predecessor.isWithinShortBudget;
-        consecutiveSlowCount.set(predecessor.consecutiveSlowCount.get());
+        slowScore.set(predecessor.slowScore.get());
         consecutiveLongCount.set(predecessor.consecutiveLongCount.get());
     }
 
