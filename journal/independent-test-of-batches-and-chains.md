@@ -13,7 +13,7 @@ All runs used three node processes on four shared cores.
 | No reader sees a reused write buffer | 2.9 GB of writesets beside 25 old snapshots, 43 slow readers, a queue, `TRUNCATE`, a backup, a crash and two full copies | No wrong row. Anonymous memory stayed between 727 and 942 MB in the second half. |
 
 Expired passwords, the audit log, pipelining, binary prepared statements and the lock scheduler's changes were only read, or not examined.
-The buffers were tested before "Let a buffer's writer and drain prefetch without checks".
+A second run of the buffers, with 2.6 GB, followed "Let a buffer's writer and drain prefetch without checks" and found nothing either.
 
 ## Fixed
 
