@@ -68,6 +68,17 @@ request, and each waiter that left examined the whole queue ahead of it. The que
 
 Only the first row isolates this change. On four cores that nodes, router and clients share, a first opening with cold code still sells almost nothing for a second.
 
+### Buyers who read the counter afterwards
+
+With 1,200 buyers, `COUNTER_THEN_RELOAD` stopped for 4 to 20 s in two of two runs. Hundreds of them were granted deltas together, and each upgrade then searched all the others for a cycle. There were two causes:
+
+| Cause | Change |
+|---|---|
+| Buyers who arrived after the fourth wait found the counter hot, before any had read it. | While the row is locked, they queue for it until a transaction of their node has ended. Alone, that did not end the stop. |
+| The first holder read the counter before it was contended, and so counted as not reading it. | The transaction remembers that read until its end. |
+
+Three openings on four shared cores then had no second without sales. The upgrade of many deltas is still quadratic, so a sale that only later begins to read its counter can still stall. That was not measured.
+
 ## Result
 
 `blipdb bench hot-event` on an otherwise idle 32-core AMD EPYC: three nodes of 6 cores, a router, a 1 ms round trip, 64 buyers, 3 s each. The builds alternated, and differ in more than these changes.

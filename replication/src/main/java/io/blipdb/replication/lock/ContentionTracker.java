@@ -97,6 +97,11 @@ public final class ContentionTracker {
         isObservedByCounter.asMap().putIfAbsent(new RowKey(key), false);
     }
 
+    /** Returns whether a transaction has shown if the counter {@code key} is observed. */
+    public boolean hasCounterUse(byte[] key) {
+        return isObservedByCounter.getIfPresent(new RowKey(key)) != null;
+    }
+
     /** Returns whether the counter is hot, and a transaction has shown that it is not observed. */
     public boolean takesDeltas(byte[] key) {
         return Boolean.FALSE.equals(isObservedByCounter.getIfPresent(new RowKey(key))) && isHotCounter(key);

@@ -27,12 +27,16 @@ final class CounterQueue {
 
     private boolean isCold;
 
+    /** Whether the transaction has read the result of an increment, perhaps before its counter was contended. */
+    private boolean isObserved;
+
     CounterQueue(TransactionData data) {
         this.data = data;
         this.contention = data.getServices().contention();
     }
 
     void recordIncrement(byte[] key, boolean isHot) {
+        isObserved &= Arrays.equals(counterKey, key);
         counterKey = key;
         isPending = true;
         isCold = !isHot;
@@ -77,15 +81,20 @@ final class CounterQueue {
         StatementKind kind = data.getPolicy().kind();
         if ((kind == StatementKind.QUERY || kind == StatementKind.CONTENDED_QUERY)
                 && (write.access().columnMask() & columnMask) != 0
-                && Arrays.equals(counterKey, write.entry().key)
-                && contention.isContended(write.entry().key)) {
-            contention.recordObservedCounter(write.entry().key);
+                && Arrays.equals(counterKey, write.entry().key)) {
+            isObserved = true;
+            recordUse();
         }
     }
 
-    /** Follows the transaction's last statement. */
-    void recordEnd() {
-        if (counterKey != null && contention.isContended(counterKey)) {
+    /** Follows the transaction's last statement, or its read of the counter. */
+    void recordUse() {
+        if (counterKey == null || !contention.isContended(counterKey)) {
+            return;
+        }
+        if (isObserved) {
+            contention.recordObservedCounter(counterKey);
+        } else {
             contention.recordCounterUse(counterKey);
         }
     }

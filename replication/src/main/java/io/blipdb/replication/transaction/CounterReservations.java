@@ -68,11 +68,22 @@ final class CounterReservations {
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
     boolean isHotCounter(byte[] key) {
-        boolean isHot = services.contention().isHotCounter(key)
+        boolean isHot = (services.contention().isHotCounter(key) && !awaitsFirstUse(key))
                 || manager.getTable().hasReservations(key)
                 || sharesCounter(key);
         queue.recordIncrement(key, isHot);
         return isHot;
+    }
+
+    /**
+     * While the row is locked, a delta would queue anyway. Until a transaction of this node has shown whether they read the counter
+     * afterwards, the others therefore queue for the row. Thousands of deltas that were granted together could only upgrade in turn.
+     */
+    private boolean awaitsFirstUse(byte[] key) {
+        return settings.getPolicy().kind() == StatementKind.WRITE
+                && !services.contention().hasCounterUse(key)
+                && manager.getTable()
+                        .hasConflictingHolder(settings.getLockOwner(), Lock.ofKey(key, RowLockMode.INCREMENT));
     }
 
     CounterQueue getQueue() {

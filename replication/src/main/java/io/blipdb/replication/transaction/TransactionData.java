@@ -489,7 +489,7 @@ final class TransactionData {
                     getPolicy().isReplay() || (lastAdvance != null && lastAdvance.isCompletedExceptionally()));
         }
         if (reservations != null && !getPolicy().isReplay()) {
-            reservations.getQueue().recordEnd();
+            reservations.getQueue().recordUse();
         }
         services.memoryBudget().releaseReservation(reservedBytes);
         reservedBytes = 0;

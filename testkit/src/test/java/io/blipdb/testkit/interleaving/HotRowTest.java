@@ -117,6 +117,36 @@ class HotRowTest {
         }
     }
 
+    /** With deltas they would all hold the counter, and then pass each other one by one to read it. */
+    @ParameterizedTest
+    @CsvSource({"SERIALIZABLE, false", "REPEATABLE-READ, false", "SERIALIZABLE, true"})
+    void buyersOfAnOpeningThatReadTheCounterTakeNoDelta(String level, boolean isFirstHolderABuyer) {
+        setLevel(level);
+        List<String> statements = List.of("BEGIN", DECREMENT, LOAD, "COMMIT");
+        cluster.executeScript(
+                other,
+                "BEGIN; "
+                        + (isFirstHolderABuyer
+                                ? DECREMENT + "; " + LOAD
+                                : TRY_LOCK)); // It keeps the row beyond the tick at which waiters can leave its queue.
+        SimulatedConnection nextHolder = cluster.openConnection(1);
+        cluster.executeStatement(nextHolder, "BEGIN");
+        var _ = cluster.startStatement(nextHolder, TRY_LOCK);
+        List<CompletableFuture<Boolean>> sales = new ArrayList<>();
+        for (SimulatedConnection buyer : buyers) {
+            sales.add(runStatements(buyer, statements, 0, 1));
+            cluster.runUntil(() -> false, Duration.ofMillis(1));
+        }
+
+        cluster.executeStatement(other, "COMMIT");
+        cluster.runUntil(() -> false, RELEASE_TIME);
+        cluster.executeStatement(nextHolder, "COMMIT");
+        sales.forEach(cluster::awaitResult);
+        assertThat(sumCounter("guarded_deltas")).isZero();
+        assertThat(conflictCount).isZero();
+        assertRemaining(10000 - BUYER_COUNT - (isFirstHolderABuyer ? 1 : 0));
+    }
+
     @Test
     void buyersThatHaveLoadedTheCounterFailAtItsFirstChange() {
         SimulatedConnection blocker = cluster.openConnection(1);
