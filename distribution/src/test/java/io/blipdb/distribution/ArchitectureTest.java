@@ -96,10 +96,11 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAPackage("io.blipdb.server..")
-                // The lock and the witness are void after a reboot, and the archive syncs the records that it appends.
+                // The lock and the witness are void after a reboot, and the archive and the audit log sync the records
+                // that they append.
                 // A restore syncs the files of a download after it has verified them.
                 .and()
-                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|FileRecordWriter|BackupFiles)")
+                .haveNameNotMatching(".*[.](DataDirectoryLock|WitnessFile|FileRecordWriter|RotatingFiles|BackupFiles)")
                 .should()
                 .callCodeUnitWhere(target(HasName.AndFullName.Predicates.fullNameMatching(FILE_WRITE_PATTERN)))
                 .because("DurableFiles writes atomically and syncs")

@@ -9,7 +9,7 @@ import com.google.common.io.MoreFiles;
 import io.blipdb.binlog.changestream.format.EventBuffer;
 import io.blipdb.binlog.changestream.format.EventWriter;
 import io.blipdb.binlog.changestream.format.LogIdentity;
-import io.blipdb.storage.DiskSpace;
+import io.blipdb.replication.DiskBudget;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -228,7 +228,7 @@ final class LogFiles implements Closeable {
      */
     static boolean hasSpace(Path directory) {
         File volume = directory.toFile();
-        long reservedBytes = DiskSpace.computeMarginBytes(volume.getTotalSpace());
+        long reservedBytes = DiskBudget.computeMarginBytes(volume.getTotalSpace());
         long remainingBytes = volume.getUsableSpace() - MAX_WRITE_BYTES;
         return remainingBytes >= reservedBytes
                 || remainingBytes
