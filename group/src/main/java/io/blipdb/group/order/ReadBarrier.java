@@ -102,7 +102,7 @@ public final class ReadBarrier {
     /** One reply answers all earlier rounds, so a peer that has stalled delays each request only once. */
     private boolean mayStartRound(boolean isPaced) {
         boolean isDue = isPaced || context.clock().getNowNanos() > lastRoundNanos;
-        return unansweredRounds.size() < (isDue && !io.blipdb.group.Variant.name.contains("tworounds") ? MAX_UNANSWERED_ROUND_COUNT : MAX_IMMEDIATE_ROUND_COUNT);
+        return unansweredRounds.size() < (isDue ? MAX_UNANSWERED_ROUND_COUNT : MAX_IMMEDIATE_ROUND_COUNT);
     }
 
     private void completeRounds() {

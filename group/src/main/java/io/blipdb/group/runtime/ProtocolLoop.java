@@ -48,7 +48,6 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private int port;
     private Executor companionThread = _ -> {};
     private boolean isBatching;
-    private String lastVariant = "";
 
     private ProtocolLoop(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
@@ -135,24 +134,13 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private void runIterations() {
         // Linking the native calls takes longer than a link's timeout, so it must precede the first peer.
         setBatching(true);
-        WakeUpPreemption.setAttributes(true, 0, 0);
         long nextTickNanos = System.nanoTime();
         long inputNanos = nextTickNanos;
         while (isRunning) {
             boolean canSendMore = links.flush(System.nanoTime());
             canSendMore |= learnerLinks.flushFrames();
             long intervalNanos = protocol == null ? 0 : protocol.getBatchingIntervalNanos();
-            String variant = io.blipdb.group.Variant.name;
-            intervalNanos = variant.contains("half") ? intervalNanos / 2 : variant.contains("double") ? intervalNanos * 2 : intervalNanos;
-            boolean paced = intervalNanos > 0;
-            if (variant != lastVariant || paced != isBatching) {
-                lastVariant = variant;
-                isBatching = paced;
-                int nice = variant.contains("nice") ? -10 : 0;
-                boolean all = variant.startsWith("preempt"), log = all; paced &= !variant.startsWith("other"); boolean batch = paced;
-                WakeUpPreemption.setAttributes(paced && !all, all ? 500_000 : 0, nice);
-                companionThread.execute(() -> WakeUpPreemption.setAttributes(batch && !log, log ? 200_000 : 0, nice));
-            }
+            setBatching(intervalNanos > 0);
             if (!canSendMore) {
                 LockSupport.parkNanos(inputNanos + intervalNanos - System.nanoTime());
             }

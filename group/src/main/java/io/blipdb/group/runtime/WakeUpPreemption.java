@@ -25,22 +25,6 @@ final class WakeUpPreemption {
     private static final MethodHandle SET_SCHEDULER =
             findFunction("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
 
-    private static final java.lang.foreign.ValueLayout.OfLong L = java.lang.foreign.ValueLayout.JAVA_LONG;
-    private static final MethodHandle SYSCALL = findFunction("syscall", FunctionDescriptor.of(L, L, L, ADDRESS, L));
-
-    static void setAttributes(boolean batch, long sliceNanos, int nice) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment attributes = arena.allocate(48, 8);
-            attributes.set(JAVA_INT, 0, 48);
-            attributes.set(JAVA_INT, 4, batch ? SCHED_BATCH : SCHED_OTHER);
-            attributes.set(JAVA_INT, 16, nice);
-            attributes.set(L, 24, sliceNanos);
-            if ((long) SYSCALL.invokeExact(314L, 0L, attributes, 0L) != 0) System.err.println("sched_setattr failed");
-        } catch (Throwable failure) {
-            throw new IllegalStateException(failure);
-        }
-    }
-
     private WakeUpPreemption() {}
 
     /** Applies to the calling thread, unless an operator has given it a real-time or idle policy. A refusal costs only CPU. */

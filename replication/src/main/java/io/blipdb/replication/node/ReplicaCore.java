@@ -119,7 +119,6 @@ public final class ReplicaCore {
         appliedState = applier.getAppliedState();
         var validator =
                 new Validator(appliedState, applier::getCatalogHistory, evaluator, contention, workers, counters);
-        if (!(group instanceof LoopbackGroup)) io.blipdb.group.Variant.counters = counters::toMap;
         services = new TransactionServices(
                 appliedState,
                 new ReadBarrier(

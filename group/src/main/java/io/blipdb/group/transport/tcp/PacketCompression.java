@@ -36,7 +36,7 @@ final class PacketCompression {
     /** Returns the block for {@code body}, or null if it would save less than an eighth. */
     @SuppressWarnings("ReferenceEquality") // A multicast passes one array for all of its links.
     byte @Nullable [] compressBody(byte[] body) {
-        if (io.blipdb.group.Variant.name.contains("nocompress") || body.length < MIN_BODY_BYTES || body.length > MAX_BODY_BYTES) {
+        if (body.length < MIN_BODY_BYTES || body.length > MAX_BODY_BYTES) {
             return null;
         }
         if (body != lastBody) {
