@@ -83,6 +83,15 @@ public final class GroupRuntime implements Closeable {
         allocator.scheduleWithFixedDelay(() -> measureFreeSpace(options.logDirectory()), 0, 1, TimeUnit.SECONDS);
     }
 
+    /**
+     * Puts the work that other members wait for before that for local clients. Call it before the group is started.
+     *
+     * @param priorityRaiser runs on the group's thread and on the log writer
+     */
+    public void prioritizeThreads(Runnable priorityRaiser) {
+        loop.prioritizeThreads(priorityRaiser);
+    }
+
     public ProtocolGroup getGroup() {
         return group;
     }

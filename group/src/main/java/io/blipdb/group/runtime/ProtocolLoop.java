@@ -48,6 +48,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private int port;
     private Executor companionThread = _ -> {};
     private boolean isBatching;
+    private boolean isPrioritized;
 
     private ProtocolLoop(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
@@ -104,6 +105,16 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
         execute(() -> companionThread = executor);
     }
 
+    /** Makes the loop and its companion always preempt, and runs {@code priorityRaiser} on each. */
+    void prioritizeThreads(Runnable priorityRaiser) {
+        execute(() -> {
+            setBatching(false);
+            isPrioritized = true;
+            priorityRaiser.run();
+            companionThread.execute(priorityRaiser);
+        });
+    }
+
     /** Runs {@code task} on the loop, or drops it if the loop has stopped. */
     @Override
     public void execute(Runnable task) {
@@ -140,7 +151,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             boolean canSendMore = links.flush(System.nanoTime());
             canSendMore |= learnerLinks.flushFrames();
             long intervalNanos = protocol == null ? 0 : protocol.getBatchingIntervalNanos();
-            setBatching(intervalNanos > 0);
+            setBatching(intervalNanos > 0 && !isPrioritized);
             if (!canSendMore) {
                 LockSupport.parkNanos(inputNanos + intervalNanos - System.nanoTime());
             }

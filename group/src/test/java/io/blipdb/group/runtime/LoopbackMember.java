@@ -26,6 +26,7 @@ final class LoopbackMember implements HostedProtocol, AutoCloseable {
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final ProtocolLoop loop;
+    volatile long batchingIntervalNanos;
     private final Semaphore ticks = new Semaphore(0);
     private final int id;
 
@@ -86,6 +87,11 @@ final class LoopbackMember implements HostedProtocol, AutoCloseable {
 
     @Override
     public void flushOutput() {}
+
+    @Override
+    public long getBatchingIntervalNanos() {
+        return batchingIntervalNanos;
+    }
 
     @Override
     public void close() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,20 @@ class ProtocolLoopTest {
         first.sendUntilReceived(second, BULK, frame);
 
         assertThat(second.frames).allSatisfy(received -> assertThat(received).isEqualTo(frame));
+    }
+
+    @Test
+    void pacedLoopPreemptsOnlyIfItIsPrioritized() throws Exception {
+        var raisedThreadName = new CompletableFuture<String>();
+        first.batchingIntervalNanos = 1_000_000;
+        first.awaitTicks(2);
+        assertThat(readLoopPolicy(first)).as("SCHED_BATCH").isEqualTo("3");
+
+        first.loop.prioritizeThreads(() -> raisedThreadName.complete(Thread.currentThread().getName()));
+        assertThat(raisedThreadName.get()).isEqualTo("group");
+        first.awaitTicks(2);
+
+        assertThat(readLoopPolicy(first)).as("SCHED_OTHER").isEqualTo("0");
     }
 
     @Test
@@ -185,6 +200,12 @@ class ProtocolLoopTest {
         }
 
         assertThat(second.failure.get()).hasMessage("empty frame");
+    }
+
+    private static String readLoopPolicy(LoopbackMember member) throws Exception {
+        var task = new FutureTask<>(WakeUpPreemptionTest::readPolicy);
+        member.loop.execute(task);
+        return task.get();
     }
 
     private void assertIsRefused(LoopbackMember member) throws InterruptedException {

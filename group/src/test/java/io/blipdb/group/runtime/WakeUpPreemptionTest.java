@@ -22,7 +22,7 @@ class WakeUpPreemptionTest {
         assertThat(readPolicy()).as("SCHED_OTHER").isEqualTo("0");
     }
 
-    private static String readPolicy() throws IOException {
+    static String readPolicy() throws IOException {
         String status = Files.readString(Path.of("/proc/thread-self/stat"));
         return Splitter.on(' ')
                 .splitToList(status.substring(status.lastIndexOf(") ") + 2))

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * Gives a serial thread precedence on its core. At an equal weight it gets half of a core that it shares with an event
  * loop, which limits the whole node while other cores are idle (journal/apply-pipeline.md).
  */
-final class ThreadPriority {
+public final class ThreadPriority {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
 
     private static final int NICE_VALUE = -10;
@@ -27,7 +27,7 @@ final class ThreadPriority {
     private ThreadPriority() {}
 
     /** Has no effect outside Linux, without the permission, or in a process that an operator has given a priority. */
-    static void raiseCurrentThread() {
+    public static void raiseCurrentThread() {
         if (!"Linux".equals(System.getProperty("os.name"))) {
             return;
         }

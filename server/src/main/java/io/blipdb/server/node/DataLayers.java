@@ -16,6 +16,7 @@ import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.node.ReplicaOptions;
+import io.blipdb.replication.node.ThreadPriority;
 import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
@@ -38,6 +39,9 @@ import java.util.function.Consumer;
 final class DataLayers implements Closeable {
     /** The log discards whole segments, so a small budget needs small ones. */
     private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
+
+    /** Its smaller batches cost about 0.15 cores, which a smaller node needs for its clients. See journal/group-batching.md. */
+    private static final int MIN_CORE_COUNT_FOR_GROUP_PRIORITY = 4;
 
     private final Closer closer = Closer.create();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -86,7 +90,11 @@ final class DataLayers implements Closeable {
                 WitnessFile.openWitness(config, logDirectory),
                 config.resolveListenAddress(config.local().ports().peer()),
                 config.getCredentials().loadMutualTls());
-        return closer.register(new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));
+        GroupRuntime runtime = closer.register(new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));
+        if (resources.coreCount() >= MIN_CORE_COUNT_FOR_GROUP_PRIORITY) {
+            runtime.prioritizeThreads(ThreadPriority::raiseCurrentThread);
+        }
+        return runtime;
     }
 
     /** Opens the store and starts the group at its position. */
