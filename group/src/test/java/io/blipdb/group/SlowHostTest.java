@@ -29,14 +29,11 @@ class SlowHostTest {
                 .isLessThanOrEqualTo(100);
     }
 
-    /** None of its stalls is long enough for a suspicion. */
     @Test
     void slowSequencerResignsOnceToASteadyMember() {
         int slowFollowerId = (sequencerId + 4) % 5;
-        group.slowMember(sequencerId, 7);
-        group.slowMember(slowFollowerId, 7);
 
-        group.runForMillis(8000);
+        runWithShortStalls(List.of(sequencerId, slowFollowerId));
 
         assertThat(group.getStatus().epoch()).isEqualTo(before.epoch() + 1);
         assertThat(group.getStatus().sequencerId()).isNotIn(sequencerId, slowFollowerId);
@@ -44,12 +41,16 @@ class SlowHostTest {
 
     @Test
     void sequencerStaysIfEveryHostIsSlow() {
-        for (int memberId = 0; memberId < 5; memberId++) {
-            group.slowMember(memberId, 5);
-        }
-
-        group.runForMillis(8000);
+        runWithShortStalls(List.of(0, 1, 2, 3, 4));
 
         assertThat(group.getStatus().epoch()).isEqualTo(before.epoch());
+    }
+
+    /** Runs for 7.2 s, with stalls that are too short for a suspicion. */
+    private void runWithShortStalls(List<Integer> memberIds) {
+        for (int index = 0; index < 300; index++) {
+            memberIds.forEach(memberId -> group.pauseMember(memberId, 12));
+            group.runForMillis(24);
+        }
     }
 }
