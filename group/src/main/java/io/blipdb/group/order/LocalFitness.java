@@ -12,10 +12,10 @@ public final class LocalFitness {
     /** Impairments come in series, and a member that has just caught up still has its own clients' backlog. */
     private static final long STEADY_NANOS = SECONDS.toNanos(5);
 
-    private static final double STALLING_SHARE = 0.1;
+    private static final double STALLING_SHARE = 0.05;
 
     /** The sequencer's stalls then delay a commit by more than a handover does once. */
-    private static final double SLOW_SHARE = 0.3;
+    private static final double SLOW_SHARE = 0.2;
 
     private final NodeContext context;
     private long stallingNanos = ProtocolClock.NEVER;
