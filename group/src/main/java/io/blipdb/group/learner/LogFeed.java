@@ -50,6 +50,8 @@ final class LogFeed {
     }
 
     void recordReceipt(long seqno) {
+        // An earlier source may have delivered entries that the local log discards before they are sent.
+        sentSeqno = Math.max(sentSeqno, seqno);
         while (!sentFrames.isEmpty() && sentFrames.getFirst().lastSeqno() <= seqno) {
             SentFrame frame = sentFrames.removeFirst();
             sentBytes -= frame.sizeBytes();
@@ -64,6 +66,7 @@ final class LogFeed {
         }
     }
 
+    @Override public String toString(){return "sent "+sentSeqno+" bytes "+sentBytes+" reading "+isReading+" att "+subscription.attempt()%1000;}
     void sendEntries() {
         Log log = context.replica().getLog();
         long committedSeqno = context.replica().getCommitted().seqno();
