@@ -1,6 +1,7 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -74,7 +75,15 @@ public final class Election {
     }
 
     public void advanceState() {
+        boolean wasSuspecting = suspecting;
         suspecting = monitor.evaluateSuspicion();
+        if (suspecting && !wasSuspecting && replica.getRole() == Role.SEQUENCER && LocalFitness.isSlow(context)) {
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.HANDOVER,
+                            "resigning as the sequencer, because its thread stalls for %.0f%% of the time"
+                                    .formatted(100 * context.clock().getStallShare()));
+        }
         coldStart = coldStart && context.findSequencer() == null;
         switch (replica.getRole()) {
             case STARTING -> {}

@@ -17,6 +17,9 @@ public final class LocalFitness {
     /** The sequencer's stalls then delay a commit by more than a handover does once. */
     private static final double SLOW_SHARE = 0.2;
 
+    /** A new process stalls while it loads and compiles classes, which says nothing about its host. */
+    private static final long COLD_START_NANOS = SECONDS.toNanos(15);
+
     private final NodeContext context;
     private long stallingNanos = ProtocolClock.NEVER;
     private long impairedNanos = ProtocolClock.NEVER;
@@ -27,7 +30,7 @@ public final class LocalFitness {
 
     /** Returns whether this member stalls so often that it should not be the sequencer. */
     static boolean isSlow(NodeContext context) {
-        return exceedsStallShare(context, SLOW_SHARE);
+        return context.clock().getNowNanos() > COLD_START_NANOS && exceedsStallShare(context, SLOW_SHARE);
     }
 
     private static boolean exceedsStallShare(NodeContext context, double limit) {
