@@ -92,3 +92,25 @@ Counting an idle link's 10 ms between probes as jitter delayed every handover by
 
 A smoothed cost for each member, kept by every other one, was considered and not built: members would rank each other differently, and an election in which nobody ranks first waits 40 ms.
 The module still has 52 named time constants, against 55; most belong to dialing and the repair of lossy links, and were not touched.
+
+## Slow hosts
+
+On separate machines, one or two hosts usually withhold several cores. Their links' jitter made every member wait for the full `handover_timeout`, although the sequencer was steady.
+And a sequencer on such a host stayed, since only pauses above 40 ms counted against its health.
+
+`LoadedGroup` with stalls of 4 ms on steady hosts; a slow host stalls half of the time, for 12 ms on average, and a second one for 8. Figures are in ms, on the steady members, as the mean and the worst of 12 seeds, or of 4 without a pause.
+
+| Change | Case | Before | After |
+|---|---|--:|--:|
+| The wait follows the sequencer's link and the median one, not the worst | Commit gap of a pause, one slow follower | 129; 162 | 91; 123 |
+| | Two slow followers | 137; 174 | 119; 148 |
+| | All hosts alike, stalls of 10 ms | 99; 130 | 91; 111 |
+| | Needless handovers in a minute there, two runs each | 2, 0 | 2, 3 |
+| A sequencer that stalls often resigns | p50 with a slow sequencer and a slow follower | 23; 37 | 15; 15 |
+| | p99 of those 15 s | 90; 111 | 66; 74 |
+
+With thresholds of 30% for resigning and 10% for a successor, a real sequencer whose host withheld 2 to 4 cores stayed for 18 s, with orders of 9 to 23 ms instead of 8, and then chose a host that withheld one.
+They are now 20% and 5%. A first sequencer also resigned 2 s after the founding, so a process does not in its first 15 s. Neither correction has run on separate machines.
+Two of three other starts had an election within 2 s of the founding, one of them after a stall of 0.2 s whose cause was not found.
+
+What remains of a gap on steady hosts is 35 ms of detection and 18 of election, in six one-way delays. With slow hosts it is the wait for the slowest member's link report, which a route through that member needs.

@@ -128,3 +128,48 @@ The guess that these threads need precedence, since they wait for a core twice a
 gained nothing. One event loop instead of two on two cores reached 10,219 transactions a second, against 15,454 in the preceding run.
 
 What is left is about 60 µs for an iteration and 8 µs for a transaction on each of three nodes. Its profile is flat: socket calls 20%, TLS 15%, and no part of the protocol above 6%. So the messages were not changed.
+
+## Precedence and pacing at 2 ms between zones
+
+The commit "Switch the group's scheduling, pacing and compression by the clock", which the next one removes, changed the variant every 2 s on all nodes. Waits are means in ms, weighted by each node's commits.
+*Order* lasts from a writeset's broadcast to its delivery; its floor is 3 ms and an fsync, and a round's is 2.
+
+Five nodes of 4 cores on one quiet machine, saturated by direct connections, in three runs:
+
+| Group thread and log writer | Transactions/s | Round | Order | Their cores |
+|---|--:|--:|--:|--:|
+| `SCHED_BATCH` | 19,835 / 21,076 / 22,744 | 5.6 / 5.1 / 4.8 | 15.0 / 12.6 / 11.4 | 0.35 |
+| The same with twice the interval | 20,551 / 21,535 / 22,451 | 6.4 / 5.8 / 6.0 | 15.8 / 13.1 / 13.6 | 0.30 |
+| Only the log writer preempts, with a slice of 0.2 ms | 19,064 / 20,593 / 22,832 | 5.8 / 5.3 / 4.9 | 13.3 / 11.4 / 11.0 | 0.38 |
+| Both preempt, with short slices | 19,869 / 20,895 / 23,448 | 5.2 / 4.8 / 4.6 | 11.7 / 10.4 / 9.6 | 0.42 |
+| That with half the interval | 19,196 / 21,212 / 22,239 | 4.9 / 3.9 / 4.0 | 11.5 / 8.1 / 8.1 | 0.52 |
+| That with nice -10 instead | 18,489 / 21,411 / 22,768 | 4.5 / 4.1 / 4.1 | 9.5 / 7.9 / 7.7 | 0.50 |
+
+Five 8-core machines, three of them with 0.8 to 2 cores stolen, through routers at 18,000/s; one run with 7 to 9 slices each:
+
+| | Queue | Round | Order | Waiting for a core | Machine's cores | Packets/s |
+|---|--:|--:|--:|--:|--:|--:|
+| `SCHED_BATCH` | 0.7 | 4.4 | 8.6 | 0.33 | 4.36 | 46,400 |
+| The same with twice the interval | 1.4 | 5.1 | 10.9 | 0.26 | 4.30 | 42,100 |
+| Preempting | 0.8 | 4.8 | 10.8 | 0.31 | 4.31 | 44,100 |
+| **Preempting, nice -10** | 0.7 | 4.3 | 8.5 | 0.20 | 4.37 | 47,200 |
+| That with half the interval | 0.4 | 4.1 | 7.7 | 0.24 | 4.43 | 52,500 |
+| That with twice the interval | 1.4 | 5.0 | 10.0 | 0.16 | 4.24 | 43,300 |
+| That with short slices instead | 0.7 | 4.4 | 8.1 | 0.15 | 4.40 | 46,500 |
+
+One slice on a slow sequencer moves a row's order by 2 ms, as in the third, and the clients' latencies did not differ beyond their noise.
+
+The earlier finding that precedence is useless came from nice -10 under `SCHED_BATCH`, or with too little pacing to bound the iterations. A node of four cores or more now runs both threads at nice -10 and lets them preempt.
+That gains a third of the order at saturation, and nothing measurable below it. The saturated figure includes short slices, which were left out since they need a raw system call and gained little on separate machines.
+Smaller nodes keep `SCHED_BATCH`: with 1.3 cores a node and no pacing, one slice with precedence had 416 transactions a second against 820 to 1,090. Raising the other threads' nice value would need no privilege, but
+would put the whole node behind other processes, and the unit already grants the limit. The interval stays: halving it buys 1.1 ms for 0.07 cores.
+
+### What stands in the way
+
+| Limit | Measurement |
+|---|---|
+| A round is 2.1 times its floor below saturation, and the order about 2.2 times | Each of its 3 and 5 passes through a group thread waits for half an interval and an iteration of 0.3 to 0.45 ms. Without a queue for cores, a round still takes 4.1 ms at half the interval. |
+| A host that withholds a core stalls whatever runs on it, at any priority | With only one steady host in the quorum, a round took 20 to 30 ms. |
+| A catch-up still loads its sources' group threads | In the second after an 8 s gap at 24,000/s, the three followers started 235 to 310 rounds instead of 490 to 620, and commits fell by a tenth. Limiting replies for each iteration was not tried. |
+| The thread's profile is flat | Writes 29%, reads 30%, the protocol 20%, the repair's datagrams 6%. |
+| The log is 0.1 cores | `O_DIRECT` took 121 to 126 µs of CPU for a synced 64 KiB against 155 to 174, with as many sleeps, and was not adopted. Filling segments was 0.6% of the group's samples once the log recycles them. |

@@ -33,4 +33,7 @@ Five nodes of 4 cores on one machine, 2 ms apart through TUN devices, with compr
 | Group thread, cores | 0.28 | 0.29 |
 | At 11,000/s: bytes | 3,619 / 3,630 / 3,636 | 3,127 / 3,157 / 3,159 |
 
-So where bytes are cheap it costs nothing measurable, and gains only bandwidth.
+On separate machines a node without clients received 960 bytes for a transaction, against 1,420 with the earlier build. Switched within one run at 18,000/s, a node's bytes fell by 18%.
+
+**The guess that this would free 0.2 cores was wrong, or too small to see**: the machines used 4.36 cores with it and 4.35 without. The network's cost follows packets. It stays because it costs nothing measurable,
+and bytes between zones are what a relay, a catch-up and a cloud's bill are limited by. Its effect on those was not measured.

@@ -75,3 +75,18 @@ The target was the highest position of all replies so far, often an entry that w
 round now waits for the quorum with the lowest positions. The median read of the on-sale took 0.9 ms against 1.0 at 1,500 writes/s, and 4.3
 against 5.1 at 5,000 (ten samples each, in random order). That is within the noise. Four earlier pairs of runs in fixed order had the
 opposite sign, 0.8 to 1.0 against 0.7 to 0.8. It stays because, for the same replies, its target is never later.
+
+## A round in each iteration
+
+At most two rounds were in flight, and each kept its slot until its entries were committed. A read therefore waited for up to half a round before its own began, and twice for a stalled peer.
+Now one requested round collects reads until the group thread starts it, which it does in every paced iteration, since that sends to all peers anyway. Otherwise it starts one every 5 ms beyond the two.
+
+| Longest wait for the start of a round, mean in ms; five nodes, 2 ms apart, three runs | Two rounds | Now |
+|---|--:|--:|
+| 11,000 transactions/s | 1.6 / 1.6 / 1.6 | 0.5 / 0.5 / 0.5 |
+| Saturated | 2.5 / 2.1 / 2.2 | 1.3 / 1.2 / 1.2 |
+
+The other stages and the group thread's CPU did not change. On saturated separate machines that wait fell from 3.6 to 1.3 ms, between two builds that differ in much else.
+
+Not built: a lower target, from the acknowledgements that a quorum has disclosed to the members outside it. With a zone down it would spare a read the slow members' fsync, but
+heartbeats and restarts would have to track each disclosure, and a mistake is a stale read.

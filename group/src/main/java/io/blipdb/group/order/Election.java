@@ -1,7 +1,7 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.Member;
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.Member;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;

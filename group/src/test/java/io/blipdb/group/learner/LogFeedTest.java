@@ -20,7 +20,8 @@ class LogFeedTest implements Downlink {
     @Test
     void feedContinuesAfterEntriesThatAnEarlierSourceHasDelivered() {
         long startSeqno = member.replica.getLast().seqno();
-        var feed = new LogFeed(member.context, new EntryFrames(member.context), this, new Subscription(0, 1, startSeqno));
+        var feed =
+                new LogFeed(member.context, new EntryFrames(member.context), this, new Subscription(0, 1, startSeqno));
         member.appendEntries(20);
         member.replica.commitThrough(startSeqno + 20);
 
@@ -37,7 +38,8 @@ class LogFeedTest implements Downlink {
 
     @Override
     public void sendFrame(byte[] frame) {
-        firstSeqnos.add(((Message.Entries) FrameDecoder.decode(ByteBuffer.wrap(frame)).message()).getFirstSeqno());
+        firstSeqnos.add(
+                ((Message.Entries) FrameDecoder.decode(ByteBuffer.wrap(frame)).message()).getFirstSeqno());
     }
 
     @Override

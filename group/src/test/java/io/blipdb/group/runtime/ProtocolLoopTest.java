@@ -76,7 +76,8 @@ class ProtocolLoopTest {
         first.awaitTicks(2);
         assertThat(readLoopPolicy(first)).as("SCHED_BATCH").isEqualTo("3");
 
-        first.loop.prioritizeThreads(() -> raisedThreadName.complete(Thread.currentThread().getName()));
+        first.loop.prioritizeThreads(
+                () -> raisedThreadName.complete(Thread.currentThread().getName()));
         assertThat(raisedThreadName.get()).isEqualTo("group");
         first.awaitTicks(2);
 

@@ -90,7 +90,8 @@ final class DataLayers implements Closeable {
                 WitnessFile.openWitness(config, logDirectory),
                 config.resolveListenAddress(config.local().ports().peer()),
                 config.getCredentials().loadMutualTls());
-        GroupRuntime runtime = closer.register(new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));
+        GroupRuntime runtime = closer.register(
+                new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));
         if (resources.coreCount() >= MIN_CORE_COUNT_FOR_GROUP_PRIORITY) {
             runtime.prioritizeThreads(ThreadPriority::raiseCurrentThread);
         }
