@@ -92,3 +92,24 @@ Three alternating runs on loopback, with two cores a node. The host withheld muc
 ## Questions for the second run
 
 Do the changes that this table chose gain on separate machines, where the scheduler and the hosts cause the waits? And does read capacity grow with each replica, up to a million reads a second? Twenty replicas of 8 cores do not fit one machine.
+
+## Second run
+
+Another set of machines, with builds between the changes. The hosts' speed changed more between two runs than the builds differ, so variants took turns within one run.
+
+| Closed loop | Transactions/s | Cores that the hosts withheld, of 40 |
+|---|--:|--:|
+| 4b8e526b | 30,100 | 3.1 |
+| "Answer a plain BEGIN in the router" | 31,400 | 5.8 |
+
+| Twelve alternations of 3 s at saturation | Rate against one pinned loop a core |
+|---|--:|
+| The same again, as a control | 1.01 (0.96 to 1.07) |
+| Loops not pinned | 0.93 (0.86 to 0.99) |
+| Loops pinned in pairs, to keep their code warm | 0.94 (0.85 to 1.03) |
+| A busy loop of idle priority on every core | 0.84 (0.74 to 0.94) |
+
+The guess behind the last row was that a halted virtual core is slow to wake. Instead the hosts withheld 3.1 cores where they had withheld 1.7. So **the idle cores are not free capacity**: the hosts are oversubscribed, and a
+core that one machine spins on is taken from the work. The first attempt at the other rows addressed a process that had ended, and so measured only the noise, about 5%.
+
+[Twenty replicas](replicas.md) lowered the capacity.

@@ -8,8 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 
 /**
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StatementRoundsTest {
     private static final int NODE_ID = 1;
 
@@ -30,6 +34,8 @@ class StatementRoundsTest {
     @BeforeAll
     void createTables() {
         cluster = new SqlCluster(1);
+        // Its first run has a barrier, at a real time.
+        cluster.stopSchemaChangeRecovery();
         connection = cluster.openConnection(NODE_ID);
         cluster.executeScript(connection, """
                 CREATE DATABASE d; USE d; CREATE TABLE events (id INT PRIMARY KEY, name TEXT);
@@ -164,7 +170,9 @@ class StatementRoundsTest {
                 """);
     }
 
+    /** The last test, because a real thread may look at the record of the released lock. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void holderOfANamedLockHasABarrierForEachStatement() {
         cluster.executeStatement(connection, "SELECT GET_LOCK('a', 0)");
         assertRounds("""
